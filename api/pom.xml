@@ -36,6 +36,8 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- The class of a removed message would no longer compile. -->
+          <cleanOutputDirectories>true</cleanOutputDirectories>
           <sourceDirectories>
             <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
           </sourceDirectories>

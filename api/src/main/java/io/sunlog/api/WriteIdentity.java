@@ -36,6 +36,11 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
     };
   }
 
+  /** Returns whether {@code request} has these fields: it is a write or an operator's change. */
+  public static boolean isSessionRequest(Request request) {
+    return isWrite(request) || ChangeFields.isChange(request);
+  }
+
   /** Returns the session fields of the write {@code request}. */
   public static WriteIdentity readFrom(Request request) {
     return switch (request.getOperationCase()) {
@@ -119,6 +124,7 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
         yield new WriteIdentity(
             write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
       }
+      case MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE -> ChangeFields.readIdentity(request);
       default -> throw createNotAWriteException(request);
     };
   }
@@ -223,6 +229,9 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
               .setClientId(clientId)
               .setSequence(sequence)
               .setFirstUnansweredSequence(firstUnansweredSequence);
+      case MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE -> {
+        return ChangeFields.setIdentity(request, this);
+      }
       default -> throw createNotAWriteException(request);
     }
     return builder.build();

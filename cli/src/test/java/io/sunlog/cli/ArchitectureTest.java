@@ -97,7 +97,7 @@ class ArchitectureTest {
   @Test
   void executionUsesNoComponentOfTheProtocol() {
     String[] valueTypePackages =
-        Stream.of("disk", "log", "memory", "quorum", "request", "support", "tuning")
+        Stream.of("disk", "legacy", "log", "memory", "quorum", "request", "support", "tuning")
             .map(name -> "io.sunlog.core." + name)
             .toArray(String[]::new);
     noClasses()

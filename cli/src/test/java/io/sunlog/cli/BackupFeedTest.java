@@ -7,11 +7,8 @@ import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.Payload.OperatorAction.Kind;
-import io.sunlog.core.log.Ticket;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.node.Backup;
-import io.sunlog.node.BackupFile;
 import io.sunlog.node.BackupWriter;
 import io.sunlog.node.FeedPage;
 import java.io.IOException;
@@ -19,7 +16,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,9 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Reads a backup that has lost index 2, and whose cluster recovered at index 100 after index 3. */
 class BackupFeedTest {
-  private static final Ticket TICKET = new Ticket(1, 2, 3);
-  private static final Payload ANNOUNCEMENT =
-      new Payload.OperatorAction(Kind.ANNOUNCE_SALE, 0, TICKET, 5000L);
 
   private Path file;
   private String backupOption;
@@ -41,7 +34,7 @@ class BackupFeedTest {
   @BeforeEach
   void writeBackup(@TempDir Path directory) throws IOException {
     Payload noOp = new Payload.NoOp(0);
-    var payloads = new TreeMap<>(Map.of(1L, ANNOUNCEMENT, 3L, noOp, 100L, new Payload.Recovery(3)));
+    var payloads = new TreeMap<>(Map.of(1L, noOp, 3L, noOp, 100L, new Payload.Recovery(3)));
     file = directory.resolve("backup");
     backupOption = "--backup=" + file;
     writeFile(payloads);
@@ -63,7 +56,7 @@ class BackupFeedTest {
 
   @Test
   void gapAtTheEndFailsAfterTheEarlierEntries() throws IOException {
-    writeFile(new TreeMap<>(Map.of(1L, ANNOUNCEMENT)));
+    writeFile(new TreeMap<>(Map.of(1L, new Payload.NoOp(0))));
 
     Execution log = Execution.executeCommand("log", backupOption);
     assertThat(log.output()).startsWith("1 ").hasLineCount(1);
@@ -84,14 +77,6 @@ class BackupFeedTest {
   void lostIndexIsReportedWithLostAfter() {
     Execution log = Execution.executeCommand("log", backupOption, "--from=2", "--json");
     assertThat(log.output()).contains("log_compacted").containsPattern("\"lost_after\": ?1\\b");
-  }
-
-  @Test
-  void announcementIsStoredInTheFormThatThePreviousReleaseReads() throws IOException {
-    List<Payload> payloads = new ArrayList<>();
-    BackupFile.verifyFile(file).readFeed(1, record -> payloads.add(record.entry().decodePayload()));
-
-    assertThat(payloads).startsWith(new Payload.OperatorAction(Kind.ANNOUNCE_SALE, 0, TICKET));
   }
 
   @Test

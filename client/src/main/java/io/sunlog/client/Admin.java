@@ -5,7 +5,9 @@ import io.sunlog.api.v1.AnnounceSaleRequest;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ExplainControllerRequest;
 import io.sunlog.api.v1.Explanation;
+import io.sunlog.api.v1.GetPolicyRequest;
 import io.sunlog.api.v1.MoveLeaderRequest;
+import io.sunlog.api.v1.PolicyResult;
 import io.sunlog.api.v1.RecoverRequest;
 import io.sunlog.api.v1.RecoveryReport;
 import io.sunlog.api.v1.ReplicaStatus;
@@ -16,6 +18,7 @@ import io.sunlog.client.transport.Responses;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,27 +41,43 @@ public final class Admin {
     return client.executeAt(endpoint, Gateway.GET_STATUS, Response::getStatus);
   }
 
-  /** Hands leadership to {@code replicaId}, without pinning it. */
-  public CompletableFuture<Result<Empty>> moveLeader(String replicaId) {
-    var request = MoveLeaderRequest.newBuilder().setReplicaId(replicaId);
-    return execute(Request.newBuilder().setMoveLeader(request), AsyncInventory::readNoValue);
+  /** Returns the cluster-wide settings and their revision. It is linearizable. */
+  public CompletableFuture<Result<PolicyResult>> getPolicy() {
+    var request = GetPolicyRequest.getDefaultInstance();
+    return execute(Request.newBuilder().setGetPolicy(request), Response::getPolicyResult);
   }
 
-  /** Pauses, resumes, pins or unpins the controller's choices that are present in the request. */
+  /**
+   * Makes the leader hand off to {@code replicaId}, without pinning it. The status shows when it
+   * has.
+   */
+  public CompletableFuture<Result<Empty>> moveLeader(String replicaId) {
+    var request = MoveLeaderRequest.newBuilder().setReplicaId(replicaId);
+    return executeChange(Request.newBuilder().setMoveLeader(request));
+  }
+
+  /** Changes the cluster-wide settings that are present in {@code request}. */
   public CompletableFuture<Result<Empty>> setPolicy(SetPolicyRequest request) {
-    return execute(Request.newBuilder().setSetPolicy(request), AsyncInventory::readNoValue);
+    return executeChange(Request.newBuilder().setSetPolicy(request));
   }
 
   /** Asks for the leader to be in {@code region} when a sale opens there, after {@code delay}. */
   public CompletableFuture<Result<Empty>> announceSale(String region, Duration delay) {
     var request = AnnounceSaleRequest.newBuilder().setRegion(region).setDelayMs(delay.toMillis());
-    return execute(Request.newBuilder().setAnnounceSale(request), AsyncInventory::readNoValue);
+    return executeChange(Request.newBuilder().setAnnounceSale(request));
+  }
+
+  /** Asks for the leader to be in {@code region} when a sale opens there, at {@code opening}. */
+  public CompletableFuture<Result<Empty>> announceSale(String region, Instant opening) {
+    var request =
+        AnnounceSaleRequest.newBuilder().setRegion(region).setOpensAtMs(opening.toEpochMilli());
+    return executeChange(Request.newBuilder().setAnnounceSale(request));
   }
 
   /** Drops the announcements for {@code region}. */
   public CompletableFuture<Result<Empty>> cancelAnnouncements(String region) {
     var request = AnnounceSaleRequest.newBuilder().setRegion(region).setCancel(true);
-    return execute(Request.newBuilder().setAnnounceSale(request), AsyncInventory::readNoValue);
+    return executeChange(Request.newBuilder().setAnnounceSale(request));
   }
 
   /** Returns the controller's measurements and the reasons for its choices. */
@@ -119,6 +138,11 @@ public final class Admin {
     return new SunlogException(
         Responses.createUnknown(
             "timeout", problem + " within " + client.getTimeout().toMillis() + " ms"));
+  }
+
+  /** A session of its own keeps {@code change} from waiting behind the inventory's writes. */
+  private CompletableFuture<Result<Empty>> executeChange(Request.Builder change) {
+    return client.createSession().executeRequest(change.build(), AsyncInventory::readNoValue);
   }
 
   private <T> CompletableFuture<Result<T>> execute(

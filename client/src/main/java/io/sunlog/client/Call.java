@@ -1,8 +1,8 @@
 package io.sunlog.client;
 
 import com.google.protobuf.ByteString;
+import io.sunlog.api.ChangeFields;
 import io.sunlog.api.ClockFields;
-import io.sunlog.api.TicketFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -85,12 +85,12 @@ final class Call {
     this.request = request;
     this.callback = callback;
     this.keepsEncodings = callback instanceof EncodedResponseCallback;
-    this.write = WriteIdentity.isWrite(request);
+    this.write = WriteIdentity.isSessionRequest(request);
   }
 
   /** Returns whether an attempt counts toward the limit of an overloaded replica. */
   boolean needsCredit() {
-    return write || ClockFields.isInventoryRead(request);
+    return (write && !ChangeFields.isChange(request)) || ClockFields.isInventoryRead(request);
   }
 
   boolean mayBeUploading(long nowNanos) {
@@ -99,6 +99,6 @@ final class Call {
 
   /** Returns whether an attempt can change the cluster. */
   boolean hasEffect() {
-    return write || (TicketFields.isChange(request) && !TicketFields.readFrom(request).prepare());
+    return write || !request.getRecover().getToken().isEmpty();
   }
 }

@@ -1,21 +1,19 @@
 package io.sunlog.client;
 
-import io.sunlog.api.TicketFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the resends of a request that ended before it had a sequence or a ticket take effect at
- * most once. Such a request gets a placeholder as its client id or ticket. Its first resend takes a
- * real one, and this table gives the same to every later resend. It is thread-safe.
+ * Makes the resends of a request that ended before it had a sequence take effect at most once. Such
+ * a request gets a placeholder as its client id. Its first resend takes a real one, and this table
+ * gives the same to every later resend. It is thread-safe.
  */
 final class PlaceholderTable {
   static final Response EXPIRED =
@@ -25,7 +23,6 @@ final class PlaceholderTable {
               + " has taken effect");
 
   private static final String PREFIX = "unsent.";
-  private static final char TIME_SEPARATOR = '@';
   private static final int MAX_ASSIGNMENT_COUNT = 1 << 18;
 
   private final String ownPrefix = PREFIX + UUID.randomUUID() + ".";
@@ -37,35 +34,12 @@ final class PlaceholderTable {
     return text.startsWith(PREFIX);
   }
 
-  /**
-   * Returns {@code request} with a placeholder, if it lacks the identity that its effect needs. The
-   * placeholder of a change ends with {@code submissionNanos}, which determines the change's order.
-   */
-  Request addPlaceholder(Request request, long submissionNanos) {
-    if (WriteIdentity.isWrite(request) && WriteIdentity.readFrom(request).clientId().isEmpty()) {
-      return new WriteIdentity(issuePlaceholder(), 1, 0).applyTo(request);
-    }
-    if (TicketFields.isChange(request)
-        && TicketFields.readFrom(request).equals(TicketFields.NONE)) {
-      String placeholder = issuePlaceholder() + TIME_SEPARATOR + submissionNanos;
-      return new TicketFields(false, placeholder, 0).applyTo(request);
-    }
-    return request;
-  }
-
-  /**
-   * Returns the submission time in the {@code placeholder} of a change, if this table issued it.
-   */
-  OptionalLong findSubmissionNanos(String placeholder) {
-    if (!placeholder.startsWith(ownPrefix)) {
-      return OptionalLong.empty();
-    }
-    try {
-      return OptionalLong.of(
-          Long.parseLong(placeholder.substring(placeholder.indexOf(TIME_SEPARATOR) + 1)));
-    } catch (NumberFormatException malformed) {
-      return OptionalLong.empty();
-    }
+  /** Returns {@code request} with a placeholder, if it lacks the identity that its effect needs. */
+  Request addPlaceholder(Request request) {
+    return WriteIdentity.isSessionRequest(request)
+            && WriteIdentity.readFrom(request).clientId().isEmpty()
+        ? new WriteIdentity(issuePlaceholder(), 1, 0).applyTo(request)
+        : request;
   }
 
   /** Returns whether {@code placeholder} may have an assignment that this table does not have. */

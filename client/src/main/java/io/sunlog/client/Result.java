@@ -40,7 +40,7 @@ public sealed interface Result<T> {
   /** Returns the client id and sequence of a write. Empty for a read and for an unsent write. */
   default Optional<WriteIdentity> getWriteIdentity() {
     return Optional.of(request())
-        .filter(WriteIdentity::isWrite)
+        .filter(WriteIdentity::isSessionRequest)
         .map(WriteIdentity::readFrom)
         .filter(
             identity ->

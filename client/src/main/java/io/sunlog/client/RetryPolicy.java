@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sunlog.api.ChangeFields;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
@@ -17,9 +18,7 @@ final class RetryPolicy {
   static boolean isRetryable(Response response) {
     return switch (response.getOutcome()) {
       case OUTCOME_OK, OUTCOME_REJECTED, OUTCOME_INVALID -> false;
-      default ->
-          !response.getReason().equals("session_expired")
-              && !response.getReason().equals("superseded");
+      default -> !response.getReason().equals("session_expired");
     };
   }
 
@@ -43,12 +42,14 @@ final class RetryPolicy {
   /**
    * Returns the response to report for {@code call}. If an earlier attempt may take effect, a
    * refusal that did not come from the log says nothing about the write, which stays unknown. It
-   * keeps the reason {@code invalid_client_id}: after a restore, no resend can run the write.
+   * keeps the reason {@code invalid_client_id}: after a restore, no resend can run the write. An
+   * operator's change that is {@code refused} has that result in every attempt.
    */
   static Response getFinalResponse(Call call, Response response) {
     if (call.uncertain
         && response.getOutcome() == Outcome.OUTCOME_INVALID
-        && !response.getReason().equals("sequence_reused")) {
+        && !response.getReason().equals("sequence_reused")
+        && !(ChangeFields.isChange(call.request) && response.getReason().equals("refused"))) {
       return Responses.createUnknown(
           response.getReason().equals("invalid_client_id") ? response.getReason() : "unconfirmed",
           "an earlier attempt may take effect; the last was "

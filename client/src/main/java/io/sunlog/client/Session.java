@@ -1,9 +1,12 @@
 package io.sunlog.client;
 
 import com.google.protobuf.Message;
-import io.sunlog.api.TicketFields;
+import io.sunlog.api.ChangeFields;
 import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.AnnounceSaleRequest;
+import io.sunlog.api.v1.GetPolicyRequest;
 import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.RecoverRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
@@ -11,7 +14,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +24,13 @@ public final class Session {
   /** A gRPC message is at most 4 MiB; the rest is reserved for the session fields. */
   private static final int MAX_REQUEST_BYTES = (4 << 20) - 1024;
 
-  /** The error of a ticket's time that the leader tolerates. */
-  private static final long SLOW_TICKET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_SALE_DELAY_MILLIS = TimeUnit.DAYS.toMillis(30);
 
-  private static final int MAX_TICKET_ATTEMPT_COUNT = 2;
+  private static final Request GET_POLICY =
+      Request.newBuilder().setGetPolicy(GetPolicyRequest.getDefaultInstance()).build();
+
+  private static final RecoverRequest CONFIRMATION_WITHOUT_TOKEN =
+      RecoverRequest.newBuilder().setConfirm(true).build();
 
   private final SunlogClient client;
   private final Dispatcher dispatcher;
@@ -49,10 +54,22 @@ public final class Session {
 
   /**
    * Submits any request without blocking: the path for high rates. A write without a client_id gets
-   * this session's id and next sequence. A write with one is a resend, and is sent unchanged.
+   * this session's id and next sequence. A write with one is a resend, and is sent unchanged. An
+   * operator's change is such a write, and first gets the present revision if it expects none.
    */
   public void submitRequest(Request request, ResponseCallback callback) {
+    if (ChangeFields.isChange(request) && !hasClientId(request)) {
+      submitNewChange(fixOpening(request), callback);
+    } else if (request.getRecover().equals(CONFIRMATION_WITHOUT_TOKEN)) {
+      submitRecovery(request, callback);
+    } else {
+      submitCall(request, callback, 0);
+    }
+  }
+
+  private void submitCall(Request request, ResponseCallback callback, long usedTimeoutNanos) {
     Call call = new Call(request, callback);
+    call.usedTimeoutNanos = usedTimeoutNanos;
     if (call.write) {
       call.sequencer = sequencer;
       WriteIdentity identity = WriteIdentity.readFrom(request);
@@ -62,14 +79,9 @@ public final class Session {
         call.identity = identity;
         call.uncertain = true;
       }
-    }
-    if (TicketFields.isChange(request)) {
-      TicketFields fields = TicketFields.readFrom(request);
-      if (fields.equals(TicketFields.NONE) || PlaceholderTable.isPlaceholder(fields.ticket())) {
-        submitChange(request, callback);
-        return;
-      }
-      call.uncertain = call.hasEffect();
+    } else {
+      // A token from the caller may have been sent before.
+      call.uncertain = usedTimeoutNanos == 0 && call.hasEffect();
     }
     String malformedField = findMalformedField(request);
     if (malformedField != null) {
@@ -89,76 +101,91 @@ public final class Session {
     }
   }
 
-  /** Gets a ticket first, so that all attempts at {@code change} take effect at most once. */
-  private void submitChange(Request change, ResponseCallback callback) {
-    requestTicket(change, callback, dispatcher.getTimeNanos(), 1);
+  private static boolean hasClientId(Request write) {
+    String clientId = WriteIdentity.readFrom(write).clientId();
+    return !clientId.isEmpty() && !PlaceholderTable.isPlaceholder(clientId);
+  }
+
+  /** Replaces an announcement's valid delay with a time, so that all attempts are equal. */
+  private static Request fixOpening(Request change) {
+    AnnounceSaleRequest sale = change.getAnnounceSale();
+    long delayMillis = sale.getDelayMs();
+    if (!sale.hasDelayMs()
+        || sale.hasOpensAtMs()
+        || delayMillis < 0
+        || delayMillis > MAX_SALE_DELAY_MILLIS) {
+      return change;
+    }
+    long openingMillis = System.currentTimeMillis() + delayMillis;
+    return change.toBuilder()
+        .setAnnounceSale(sale.toBuilder().clearDelayMs().setOpensAtMs(openingMillis))
+        .build();
   }
 
   /**
-   * A reply that was delayed on its way back would date the change too early, so a slow attempt is
-   * repeated.
+   * The revision keeps an attempt that is delayed beyond the timeout from undoing a later change.
    */
-  private void requestTicket(
-      Request change, ResponseCallback callback, long startNanos, int attempt) {
-    long attemptNanos = dispatcher.getTimeNanos();
-    ResponseCallback executeChange =
-        (prepared, response) -> {
-          if (!response.hasTicketResult()) {
-            callback.onResponse(
-                change,
-                response.getOutcome() == Outcome.OUTCOME_OK
-                    ? Responses.createUnknown(
-                        "unconfirmed", "the replica answered prepare without a ticket")
-                    : response);
-            return;
-          }
-          long elapsedNanos = dispatcher.getTimeNanos() - startNanos;
-          long waitNanos = dispatcher.getTimeNanos() - attemptNanos;
-          if (waitNanos > SLOW_TICKET_NANOS
-              && attempt < MAX_TICKET_ATTEMPT_COUNT
-              && elapsedNanos + 2 * waitNanos < dispatcher.getTimeoutNanos()) {
-            requestTicket(change, callback, startNanos, attempt + 1);
-            return;
-          }
-          String placeholder = TicketFields.readFrom(change).ticket();
-          long submissionNanos =
-              dispatcher.getPlaceholders().findSubmissionNanos(placeholder).orElse(startNanos);
-          long delayMillis =
-              TimeUnit.NANOSECONDS.toMillis(startNanos - submissionNanos + elapsedNanos);
-          TicketFields fields =
-              new TicketFields(false, response.getTicketResult().getTicket(), delayMillis);
-          Call call = new Call(fields.applyTo(change), callback);
-          call.usedTimeoutNanos = elapsedNanos;
-          if (placeholder.isEmpty() || assignTicket(call, placeholder, fields)) {
-            dispatcher.submitCall(call);
-          } else {
-            callback.onResponse(change, PlaceholderTable.EXPIRED);
-          }
-        };
-    Request prepare = TicketFields.PREPARE.applyTo(change);
-    if (attempt == 1) {
-      submitRequest(prepare, executeChange);
-    } else {
-      Call repetition = new Call(prepare, executeChange);
-      repetition.usedTimeoutNanos = attemptNanos - startNanos;
-      dispatcher.submitCall(repetition);
+  private void submitNewChange(Request change, ResponseCallback callback) {
+    if (ChangeFields.readExpectedRevision(change).isPresent()) {
+      submitCall(change, callback, 0);
+      return;
     }
+    submitSteps(
+        GET_POLICY,
+        change,
+        response ->
+            response.hasPolicyResult()
+                ? ChangeFields.setExpectedRevision(change, response.getPolicyResult().getRevision())
+                : null,
+        callback);
   }
 
-  /** Gives {@code call} the ticket of its first resend, or returns false if that is not known. */
-  private boolean assignTicket(Call call, String placeholder, TicketFields newFields) {
-    PlaceholderTable placeholders = dispatcher.getPlaceholders();
-    if (placeholders.isExpired(placeholder)) {
-      return false;
-    }
-    UnaryOperator<Request> assignment = placeholders.findAssignment(placeholder);
-    if (assignment == null) {
-      placeholders.recordAssignment(placeholder, newFields::applyTo);
-    } else {
-      call.request = assignment.apply(call.request);
-      call.uncertain = true;
-    }
-    return true;
+  /** Gets a token first, so that all attempts start at most one recovery. */
+  private void submitRecovery(Request request, ResponseCallback callback) {
+    submitSteps(
+        request.toBuilder()
+            .setRecover(CONFIRMATION_WITHOUT_TOKEN.toBuilder().setPrepare(true))
+            .build(),
+        request,
+        response -> {
+          String token = response.getRecovery().getToken();
+          return token.isEmpty()
+              ? null
+              : request.toBuilder()
+                  .setRecover(CONFIRMATION_WITHOUT_TOKEN.toBuilder().setToken(token))
+                  .build();
+        },
+        callback);
+  }
+
+  /**
+   * Sends {@code first}, which has no effect, and then the form of {@code request} that {@code
+   * completeRequest} returns for its response. If that is null, {@code request} fails unsent.
+   */
+  private void submitSteps(
+      Request first,
+      Request request,
+      Function<Response, @Nullable Request> completeRequest,
+      ResponseCallback callback) {
+    long startNanos = dispatcher.getTimeNanos();
+    ResponseCallback submitSecond =
+        (sent, response) -> {
+          Request completed = completeRequest.apply(response);
+          if (completed != null) {
+            submitCall(completed, callback, Math.max(1, dispatcher.getTimeNanos() - startNanos));
+          } else if (response.getOutcome() == Outcome.OUTCOME_OK) {
+            callback.onResponse(
+                request,
+                Responses.createUnknown(
+                    "unconfirmed", "the answer to " + first.getOperationCase() + " has no result"));
+          } else {
+            // An earlier resend of a placeholder may take effect.
+            Call call = new Call(request, callback);
+            call.uncertain = call.write && !WriteIdentity.readFrom(request).clientId().isEmpty();
+            callback.onResponse(request, RetryPolicy.getFinalResponse(call, response));
+          }
+        };
+    submitCall(first, submitSecond, 0);
   }
 
   /** The text of other requests is an id or a token, in which a question mark matches nothing. */
@@ -180,13 +207,12 @@ public final class Session {
       Request request, Function<Response, T> valueReader) {
     CompletableFuture<Result<T>> future = new CompletableFuture<>();
     ResponseCallback callback = createCallback(future, valueReader);
-    long submissionNanos = dispatcher.getTimeNanos();
     submitRequest(
         request,
         (sent, response) ->
             callback.onResponse(
                 response.getOutcome() == Outcome.OUTCOME_UNKNOWN
-                    ? dispatcher.getPlaceholders().addPlaceholder(sent, submissionNanos)
+                    ? dispatcher.getPlaceholders().addPlaceholder(sent)
                     : sent,
                 response));
     return future;

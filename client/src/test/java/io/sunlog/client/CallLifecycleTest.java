@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.sunlog.api.TicketFields;
+import io.sunlog.api.ChangeFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -22,11 +22,12 @@ import org.junit.jupiter.api.Test;
 class CallLifecycleTest {
   private static final long TIMEOUT_MILLIS = 5000;
 
+  private static final long REVISION = 7;
+
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final List<Request> receivedRequests = new ArrayList<>();
   private Predicate<Request> unansweredRequests = request -> false;
-  private final List<String> issuedTickets = new ArrayList<>();
-  private long ticketDelayMillis = TIMEOUT_MILLIS / 2;
+  private long policyDelayMillis = TIMEOUT_MILLIS / 2;
   private int connectionCount;
   private int silentConnectionNumber = -1;
   private boolean refusesClientIds;
@@ -59,55 +60,45 @@ class CallLifecycleTest {
   }
 
   @Test
-  void allResendsOfAnUnpreparedChangeHaveOneTicket() {
+  void allResendsOfAnUnsentChangeHaveOneIdentity() {
     Result.Unknown<Response> unsent = executeUnsentRequest(createMove());
+    policyDelayMillis = 1;
 
     awaitResult(session.resendWrite(unsent));
     awaitResult(session.resendWrite(unsent));
 
-    List<String> tickets =
-        receivedRequests.stream()
-            .map(request -> request.getMoveLeader().getTicket())
-            .filter(ticket -> !ticket.isEmpty())
-            .toList();
-    assertThat(tickets)
-        .hasSize(2)
-        .containsOnly(tickets.get(0))
-        .allMatch(text -> text.startsWith("issued"));
+    List<WriteIdentity> identities = listMoves().stream().map(WriteIdentity::readFrom).toList();
+    assertThat(identities).hasSize(2).containsOnly(identities.get(0));
+    assertThat(identities.get(0).clientId()).startsWith("issued");
   }
 
   @Test
-  void resendOfAnUnpreparedChangeCountsItsDelayFromTheFirstSubmission() {
-    long startNanos = dispatcher.getTimeNanos();
-    Result.Unknown<Response> unsent = executeUnsentRequest(createMove());
-    unsent = executeUnsentRequest(unsent.request());
-    long elapsedMillis = (dispatcher.getTimeNanos() - startNanos) / 1_000_000;
-    ticketDelayMillis = 1;
-
-    assertThat(awaitResult(session.resendWrite(unsent))).isInstanceOf(Result.Ok.class);
-
-    assertThat(receivedRequests)
-        .filteredOn(request -> !request.getMoveLeader().getTicket().isEmpty())
-        .map(request -> request.getMoveLeader().getTicketDelayMs())
-        .singleElement()
-        .satisfies(delay -> assertThat(delay).isBetween(elapsedMillis, elapsedMillis + 10));
-  }
-
-  @Test
-  void ticketThatArrivesLateIsReplaced() {
+  void resendOfASentChangeKeepsItsIdentityAndRevision() {
     runFor(1000);
-    ticketDelayMillis = 400;
-    var result = session.executeRequest(createMove());
-    runFor(100);
-    ticketDelayMillis = 1;
+    unansweredRequests = Request::hasMoveLeader;
+    var unknown = (Result.Unknown<Response>) awaitResult(session.executeRequest(createMove()));
+    unansweredRequests = request -> false;
 
-    assertThat(awaitResult(result)).isInstanceOf(Result.Ok.class);
+    assertThat(awaitResult(session.resendWrite(unknown))).isInstanceOf(Result.Ok.class);
 
-    assertThat(issuedTickets).hasSize(2);
-    assertThat(receivedRequests)
-        .map(request -> request.getMoveLeader().getTicket())
-        .contains(issuedTickets.get(1))
-        .doesNotContain(issuedTickets.get(0));
+    assertThat(receivedRequests).filteredOn(Request::hasGetPolicy).hasSize(1);
+    assertThat(listMoves())
+        .hasSizeGreaterThan(1)
+        .map(Request::getMoveLeader)
+        .containsOnly(unknown.request().getMoveLeader());
+    assertThat(unknown.request().getMoveLeader().getExpectedRevision()).isEqualTo(REVISION);
+  }
+
+  @Test
+  void changeWithARevisionIsSentWithoutARead() {
+    runFor(1000);
+
+    awaitResult(session.executeRequest(ChangeFields.setExpectedRevision(createMove(), 3)));
+
+    assertThat(receivedRequests).noneMatch(Request::hasGetPolicy);
+    assertThat(listMoves())
+        .map(move -> move.getMoveLeader().getExpectedRevision())
+        .containsExactly(3L);
   }
 
   @Test
@@ -140,7 +131,7 @@ class CallLifecycleTest {
   void changeEndsWithinOneTimeoutOfItsSubmission() {
     runFor(1000);
     var result = session.executeRequest(createMove());
-    unansweredRequests = request -> !request.getMoveLeader().getTicket().isEmpty();
+    unansweredRequests = Request::hasMoveLeader;
 
     runFor(TIMEOUT_MILLIS + 20);
 
@@ -268,6 +259,10 @@ class CallLifecycleTest {
     return new Session(null, dispatcher, new Sequencer(dispatcher, routingKey, null));
   }
 
+  private List<Request> listMoves() {
+    return receivedRequests.stream().filter(Request::hasMoveLeader).toList();
+  }
+
   private Dispatcher createDispatcher() {
     channel.freezeTime();
     EventLoop loop = channel.eventLoop();
@@ -288,9 +283,8 @@ class CallLifecycleTest {
       return Responses.createUnknown(Responses.OVERLOADED, "");
     } else if (request.hasCreateClient()) {
       response.getClientBuilder().setClientId("issued-" + receivedRequests.size());
-    } else if (request.hasMoveLeader() && TicketFields.readFrom(request).prepare()) {
-      response.getTicketResultBuilder().setTicket("issued-" + receivedRequests.size());
-      issuedTickets.add(response.getTicketResult().getTicket());
+    } else if (request.hasGetPolicy()) {
+      response.getPolicyResultBuilder().setRevision(REVISION);
     }
     return response.build();
   }
@@ -308,7 +302,7 @@ class CallLifecycleTest {
       receivedRequests.add(request);
       Response response = createResponse(request);
       if (number != silentConnectionNumber && !unansweredRequests.test(request)) {
-        long delayMillis = response.hasTicketResult() ? ticketDelayMillis : 1;
+        long delayMillis = response.hasPolicyResult() ? policyDelayMillis : 1;
         var unused =
             channel
                 .eventLoop()

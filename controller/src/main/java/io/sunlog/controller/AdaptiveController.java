@@ -202,17 +202,6 @@ public final class AdaptiveController implements Controller {
   }
 
   @Override
-  public List<PendingSale> listSales(long nowNanos) {
-    return announcements.listSales(nowNanos).stream()
-        .map(
-            sale ->
-                new PendingSale(
-                    regions.getName(sale.region()),
-                    nowNanos + (long) (sale.remainingSeconds() * 1e9)))
-        .toList();
-  }
-
-  @Override
   public void cancelAnnouncements(String region) {
     announcements.cancelSales(regions.findRegion(region));
   }

@@ -108,7 +108,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     if ((candidates & saleReplicas) != 0) {
       return candidates & saleReplicas;
     }
-    candidates &= ~observation.divergentReplicas();
+
     return manual ? present : candidates;
   }
 }

@@ -10,7 +10,6 @@ import io.sunlog.core.context.Effects;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.context.ReplicaOptions;
 import io.sunlog.core.control.ScopeMeter;
-import io.sunlog.core.control.SettingsRounds;
 import io.sunlog.core.control.Tuner;
 import io.sunlog.core.disk.DiskEvent;
 import io.sunlog.core.disk.RecoveredState;
@@ -40,6 +39,7 @@ import io.sunlog.core.lease.Grantor;
 import io.sunlog.core.lease.LeaseHolder;
 import io.sunlog.core.lease.Leases;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ChangeResult;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.IdleLogTime;
 import io.sunlog.core.log.LogEntry;
@@ -113,7 +113,6 @@ public final class Replica {
   private final LeaderSuspicion suspicion;
   private final FastElection fastElection;
   private final ReadCoordinator reads;
-  private final SettingsRounds settingsRounds;
   private final Administrator administrator;
   private final Gateway gateway;
   private final ControlRequests controlRequests;
@@ -180,17 +179,15 @@ public final class Replica {
     reads =
         new ReadCoordinator(
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
-    settingsRounds = new SettingsRounds(context, local.peers(), tuner.getHosts());
-    administrator =
-        new Administrator(context, local.log(), applier, leaderRole, tuner, settingsRounds);
+
+    administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
     Router router = new Router(context, local, recovery, applier, leaderRole);
     controlRequests =
         new ControlRequests(
             context,
             terms,
-            local.peers(),
             router,
-            tuner.getHosts(),
+            applier,
             administrator,
             new DisasterRecovery(context, local, recovery, candidate));
     gateway =
@@ -294,7 +291,6 @@ public final class Replica {
     }
     if (message instanceof Message.Heartbeat heartbeat) {
       heartbeats.handleHeartbeat(sender, senderBootId, heartbeat);
-      tuner.getHosts().recordHeartbeat(sender, senderBootId, heartbeat);
     } else if (message instanceof Message.ContinuityCheck check) {
       revertDetector.handleCheck(sender, senderBootId, check);
     } else {
@@ -484,7 +480,7 @@ public final class Replica {
     gateway.advanceTime();
     controlRequests.advanceTime();
     heartbeats.advanceTime();
-    tuner.getHosts().advanceTime();
+    tuner.compareConfiguration();
     ScopeDemand demand = scopeMeter.takeDemandIfDue();
     if (demand != null) {
       tuner.reportScopeDemand(demand);
@@ -510,7 +506,7 @@ public final class Replica {
     catchUp.flush();
     holder.flush();
     reads.flush();
-    administrator.advanceChanges();
+    administrator.flush();
     snapshotter.saveSnapshotIfDue();
     applier.executeQueuedWork();
     versions.publishGate();
@@ -646,9 +642,6 @@ public final class Replica {
           catchUp.handleLogChunk(sender, chunk);
         }
       }
-      case Message.SettingsQuery query -> settingsRounds.handleQuery(sender, senderBootId, query);
-      case Message.SettingsReply reply -> settingsRounds.handleReply(sender, senderBootId, reply);
-      case Message.HostReport report -> tuner.getHosts().recordReport(sender, senderBootId, report);
       case Message.LinkProbeMessage probe -> leaderRole.handleLinkProbeMessage(sender, probe);
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose -> leaderRole.receiveProposals(sender, propose);
@@ -695,6 +688,14 @@ public final class Replica {
     @Override
     public void handleProtocolEntry(LogEntry entry, Payload payload) {
       recovery.handleCommittedEntry(entry, payload);
+    }
+
+    @Override
+    public void handleChangeResult(long index, Payload.OperatorChange change, ChangeResult result) {
+      administrator.handleAppliedChange(change, result.tookEffectAt(index));
+      if (!takeover.isInProgress()) {
+        controlRequests.completeChange(change, result);
+      }
     }
   }
 

@@ -51,7 +51,6 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /** Assembles a replica from its parts, and starts and stops them in order. */
 final class RunningNode implements SunlogNode {
@@ -221,11 +220,6 @@ final class RunningNode implements SunlogNode {
   @Override
   public void setPeerAddress(int replica, InetSocketAddress address) {
     peerAddresses.set(replica, address);
-  }
-
-  @Override
-  public void setSettingsRefresher(Supplier<CompletableFuture<?>> refresher) {
-    loop.setSettingsRefresher(refresher);
   }
 
   @Override

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /** A running replica, with its storage, connections and threads. Every method is thread-safe. */
 public interface SunlogNode extends AutoCloseable {
@@ -103,12 +102,6 @@ public interface SunlogNode extends AutoCloseable {
   /** Reconnects to the peer with the index {@code replica} at {@code address}, if that differs. */
   @StableApi
   void setPeerAddress(int replica, InetSocketAddress address);
-
-  /**
-   * Sets what the node calls before a change of the policy, on its protocol thread. {@code
-   * refresher} must not block. Its result completes once it has reported the configured settings.
-   */
-  void setSettingsRefresher(Supplier<CompletableFuture<?>> refresher);
 
   /** Returns the first index of the change feed, which may be only on a peer, without blocking. */
   @StableApi

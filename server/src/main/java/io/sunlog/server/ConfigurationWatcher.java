@@ -1,7 +1,6 @@
 package io.sunlog.server;
 
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.tls.ReplicaTls;
@@ -11,19 +10,15 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +30,6 @@ import org.slf4j.LoggerFactory;
 final class ConfigurationWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigurationWatcher.class);
   private static final long POLL_INTERVAL_MILLIS = 500;
-  private static final long REFRESH_TIMEOUT_MILLIS = 500;
   private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
 
   interface Reloader {
@@ -48,25 +42,19 @@ final class ConfigurationWatcher implements AutoCloseable {
           Thread.ofPlatform().name("sunlog-configuration").daemon().factory());
   private final ServerConfiguration configuration;
   private final SunlogNode node;
-  private final DirectoryRenames renames;
   private List<InetSocketAddress> peerAddresses;
-  private CompletableFuture<@Nullable Void> queuedRefresh = CompletableFuture.completedFuture(null);
+  private TuningPolicy filePolicy;
   private volatile Map<String, String> httpAddresses = Map.of();
-  private volatile @Nullable Watch settingsWatch;
 
   ConfigurationWatcher(ServerConfiguration configuration, SunlogNode node) {
     this.configuration = configuration;
     this.node = node;
-    renames = new DirectoryRenames(configuration.node().dataDirectory());
+    filePolicy = configuration.node().policy();
     peerAddresses = configuration.node().peerAddresses();
     Path file = configuration.file();
     if (file != null) {
       watchFiles("the peers' addresses", List.of(file), () -> reloadPeerAddresses(file));
-      settingsWatch =
-          watchFiles(
-              "the settings for the next start",
-              List.of(file),
-              () -> reportSettings(file, () -> {}));
+      watchFiles("the settings", List.of(file), () -> compareSettings(file));
     }
     TokenStore tokens = configuration.tokens();
     if (tokens != null) {
@@ -87,48 +75,14 @@ final class ConfigurationWatcher implements AutoCloseable {
     return httpAddresses;
   }
 
-  /**
-   * Reports the file's settings without waiting for a poll. The result also completes if the file
-   * is invalid, which the poll logs, or after {@link #REFRESH_TIMEOUT_MILLIS}.
-   */
-  synchronized CompletableFuture<?> refreshSettings() {
-    Path file = configuration.file();
-    if (file != null && queuedRefresh.isDone() && !executor.isShutdown()) {
-      queuedRefresh = new CompletableFuture<>();
-      executor.execute(() -> runRefresh(file));
-    }
-    return queuedRefresh
-        .copy()
-        .completeOnTimeout(null, REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  /** A later caller gets a refresh of its own, since this one may have read the file before. */
-  private void runRefresh(Path file) {
-    CompletableFuture<@Nullable Void> refresh;
-    synchronized (this) {
-      refresh = queuedRefresh;
-      queuedRefresh = CompletableFuture.completedFuture(null);
-    }
-    try {
-      var _ = reportSettings(file, () -> refresh.complete(null));
-    } catch (IOException | RuntimeException failure) {
-      LOGGER.debug("Cannot read the settings of {}", file, failure);
-      refresh.complete(null);
-    }
-  }
-
   @Override
   public void close() {
-    synchronized (this) {
-      executor.shutdown();
-    }
-    renames.stopSaving();
+    executor.shutdown();
   }
 
-  private Watch watchFiles(String description, List<Path> files, Reloader reloader) {
-    Watch watch = new Watch(description, files, reloader);
-    executor.scheduleWithFixedDelay(watch, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    return watch;
+  private void watchFiles(String description, List<Path> files, Reloader reloader) {
+    executor.scheduleWithFixedDelay(
+        new Watch(description, files, reloader), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private boolean reloadPeerAddresses(Path file) throws IOException {
@@ -142,48 +96,24 @@ final class ConfigurationWatcher implements AutoCloseable {
     return changed;
   }
 
-  private boolean reportSettings(Path file, Runnable onRecorded) throws IOException {
+  /** Warns of each edited setting that differs from the log's. Nothing is reloaded. */
+  private boolean compareSettings(Path file) throws IOException {
     Membership membership = configuration.node().membership();
     Map<String, String> values = ServerConfiguration.readSettings(YamlValue.read(file), membership);
-    TuningPolicy policy = Settings.parse(values, membership.members()).policy();
-    // Read after the content, so that a concurrent edit cannot get an earlier time.
-    long modifiedMillis = readModifiedMillis(file.toAbsolutePath(), renames);
-    Watch watch = settingsWatch;
-    if (watch != null) {
-      modifiedMillis = Math.max(modifiedMillis, watch.computeLastUnchangedMillis());
+    TuningPolicy edited = Settings.parse(values, membership.members()).policy();
+    List<String> keys =
+        edited.listDifferingKeys(node.getStatus().policy()).stream()
+            .filter(edited.listDifferingKeys(filePolicy)::contains)
+            .toList();
+    filePolicy = edited;
+    if (!keys.isEmpty()) {
+      LOGGER.warn(
+          "The edit of {} in {} has no effect, as the log has the cluster-wide settings; use"
+              + " `sunlog controller set`",
+          String.join(", ", keys),
+          file);
     }
-    node.submit(
-        Request.ReportSettings.create(policy).withModifiedMillis(modifiedMillis),
-        _ -> onRecorded.run());
-    return !policy.equals(configuration.node().policy());
-  }
-
-  /**
-   * Returns the latest status change time of {@code file} and of the symbolic links and renamed
-   * directories that lead to it. The modification time would not do, as {@code mv} and {@code cp
-   * -p} preserve it.
-   */
-  static long readModifiedMillis(Path file, DirectoryRenames renames) throws IOException {
-    Path realFile = file.toRealPath();
-    return Math.max(
-        Math.max(readChangeMillis(realFile), renames.readRenameMillis(realFile)),
-        readLinkChangeMillis(file));
-  }
-
-  private static long readLinkChangeMillis(Path file) throws IOException {
-    long latestMillis = 0;
-    for (Path path = file; path != null; path = path.getParent()) {
-      if (Files.isSymbolicLink(path)) {
-        long targetMillis = readLinkChangeMillis(path.resolveSibling(Files.readSymbolicLink(path)));
-        latestMillis = Math.max(latestMillis, Math.max(readChangeMillis(path), targetMillis));
-      }
-    }
-    return latestMillis;
-  }
-
-  private static long readChangeMillis(Path path) throws IOException {
-    return ((FileTime) Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS))
-        .toMillis();
+    return false;
   }
 
   private static void checkExpiry(ReplicaTls tls) {
@@ -201,7 +131,6 @@ final class ConfigurationWatcher implements AutoCloseable {
     private List<ByteBuffer> polledContents = List.of();
     private List<ByteBuffer> appliedContents = List.of();
     private String reportedFailure = "";
-    private @Nullable Long lastUnchangedNanos;
 
     Watch(String description, List<Path> files, Reloader reloader) {
       this.description = description;
@@ -209,18 +138,8 @@ final class ConfigurationWatcher implements AutoCloseable {
       this.reloader = reloader;
     }
 
-    /** Returns the wall time of the last poll that read the applied contents, or 0. */
-    long computeLastUnchangedMillis() {
-      if (lastUnchangedNanos == null) {
-        return 0;
-      }
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastUnchangedNanos);
-      return System.currentTimeMillis() - ageMillis;
-    }
-
     @Override
     public void run() {
-      long startNanos = System.nanoTime();
       try {
         List<ByteBuffer> contents = new ArrayList<>();
         for (Path file : files) {
@@ -228,9 +147,7 @@ final class ConfigurationWatcher implements AutoCloseable {
         }
         boolean stable = contents.equals(polledContents);
         polledContents = contents;
-        if (contents.equals(appliedContents)) {
-          lastUnchangedNanos = startNanos;
-        } else if (stable) {
+        if (stable && !contents.equals(appliedContents)) {
           if (reloader.reloadFiles()) {
             LOGGER.info("Reloaded {}", description);
           }

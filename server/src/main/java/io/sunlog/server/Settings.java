@@ -36,7 +36,7 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
     TuningPolicy policy = DEFAULT.policy();
     List<String> keys = new ArrayList<>();
     for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
-      String key = PolicyTranslator.getSettingName(setting);
+      String key = setting.getKey();
       keys.add(key);
       String text = values.get(key);
       if (text != null) {
@@ -45,8 +45,9 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
     }
     policy.validateFor(membership);
     policy.validateLeaders(membership);
-    if (values.containsKey(PolicyTranslator.getSettingName(TuningPolicy.Setting.LEASES_ENABLED))) {
-      policy.validateReadStrategy();
+    String conflict = policy.describeReadStrategyConflict();
+    if (!conflict.isEmpty() && values.containsKey(TuningPolicy.Setting.LEASES_ENABLED.getKey())) {
+      throw new IllegalArgumentException(conflict);
     }
     keys.add(LOG_RETENTION);
     for (String key : values.keySet()) {

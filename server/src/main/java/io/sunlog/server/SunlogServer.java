@@ -139,8 +139,6 @@ public final class SunlogServer implements AutoCloseable {
     ClientSecurity security = configuration.getClientSecurity();
     ConfigurationWatcher watcher = new ConfigurationWatcher(configuration, node);
     stopActions.push(watcher::close);
-    service.setSettingsRefresher(watcher::refreshSettings);
-    node.setSettingsRefresher(watcher::refreshSettings);
     GrpcServer grpc;
     try {
       grpc = new GrpcServer(configuration.grpcAddress(), service, feed, network, security);

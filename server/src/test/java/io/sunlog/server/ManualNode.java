@@ -34,7 +34,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /** A replica whose outcomes the test chooses. Its feed is compacted up to index 10. */
 final class ManualNode implements SunlogNode {
@@ -131,9 +130,6 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public void setPeerAddress(int replica, InetSocketAddress address) {}
-
-  @Override
-  public void setSettingsRefresher(Supplier<CompletableFuture<?>> refresher) {}
 
   @Override
   public long getFirstFeedIndex() {

@@ -175,20 +175,21 @@ class SunlogServerTest {
   }
 
   @Test
-  void ticketRunsItsOwnChangeOnce() throws Exception {
+  void resentChangeRunsOnce() throws Exception {
     createCluster(1);
     RawHttpClient http = connections.getFirst();
     String path = "/v1/admin/policy";
-    String ticket = http.sendPost(path, "{'paused':true,'prepare':true}").getText("ticket");
-    String pause = "{'paused':true,'ticket':'" + ticket + "'}";
+    String clientId = http.sendPost("/v1/clients", "{}").getText("client_id");
+    String pause = "{'paused':true,'client_id':'" + clientId + "','sequence':1}";
 
     Answer first = http.sendPost(path, pause);
 
     assertThat(first.status()).isEqualTo(200);
     assertThat(http.sendPost(path, "{'paused':false}").status()).isEqualTo(200);
     assertThat(http.sendPost(path, pause).getText("index")).isEqualTo(first.getText("index"));
-    assertThat(http.sendPost(path, pause.replace(":true", ":false")).getText("message"))
-        .contains("was not issued");
+    assertThat(http.sendGet(path).body().get("policy").path("paused").asBoolean()).isFalse();
+    assertThat(http.sendPost(path, pause.replace(":true", ":false")).getText("reason"))
+        .isEqualTo("sequence_reused");
   }
 
   @Test
@@ -196,19 +197,20 @@ class SunlogServerTest {
     createCluster(1);
     RawHttpClient earlier = connections.getFirst();
     String path = "/v1/admin/policy";
-    String body = "{\"paused\":true}";
+    String body =
+        "{\"paused\":true,\"expected_revision\":%s}"
+            .formatted(earlier.sendGet(path).getText("revision"));
     earlier.sendText(
         "POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
             .formatted(path, body.length()));
     assertThat(earlier.readAnswer().status()).isEqualTo(100);
-    Thread.sleep(500);
     try (RawHttpClient later = new RawHttpClient(configurations.getFirst().httpAddress())) {
       assertThat(later.sendPost(path, "{'paused':false}").status()).isEqualTo(200);
     }
 
     earlier.sendText(body);
 
-    assertThat(earlier.readAnswer().getText("reason")).isEqualTo("superseded");
+    assertThat(earlier.readAnswer().getText("reason")).isEqualTo("revision_mismatch");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.PolicyResult;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
@@ -15,7 +16,6 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SunlogGrpc;
-import io.sunlog.api.v1.TicketResult;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -103,16 +103,12 @@ public final class FrontEnd extends SunlogGrpc.SunlogImplBase {
 
   private void executeRequest(Request request, Backend.Reply reply) {
     try {
-      if (request.getMoveLeader().getPrepare()) {
-        // The client requires a ticket, and no backend can record one.
-        reply.sendResponse(
-            () ->
-                Responses.createOk()
-                    .setTicketResult(TicketResult.newBuilder().setTicket("unused")));
-        return;
-      }
       switch (request.getOperationCase()) {
         case GET_STATUS -> reply.sendResponse(() -> Responses.createOk().setStatus(getStatus()));
+        // The client reads the revision before a move, and no backend compares it.
+        case GET_POLICY ->
+            reply.sendResponse(
+                () -> Responses.createOk().setPolicyResult(PolicyResult.getDefaultInstance()));
         case MOVE_LEADER ->
             backend.moveLeader(
                 configuration.getMember(request.getMoveLeader().getReplicaId()).id(), reply);

@@ -5,7 +5,7 @@ import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.TextTable;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
-import io.sunlog.core.request.Request.AnnounceSale;
+import io.sunlog.core.tuning.Controller;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -149,14 +149,7 @@ public final class ControllerCommand {
     Instant opening = parseOpening(time.orElseThrow(), remote);
     remote.runOperation(
         client -> {
-          // The delay is taken once a connection exists, which a new JVM needs a while for.
-          var _ = client.getAdmin().getStatus().join();
-          Duration delay = Duration.between(Instant.now(), opening);
-          var result =
-              client
-                  .getAdmin()
-                  .announceSale(region, delay.isNegative() ? Duration.ZERO : delay)
-                  .join();
+          var result = client.getAdmin().announceSale(region, opening).join();
           if (result instanceof Result.Ok<?> && !result.response().getMessage().isEmpty()) {
             remote.printWarning(TextTable.escapeText(result.response().getMessage()));
           }
@@ -185,7 +178,8 @@ public final class ControllerCommand {
               + text
               + "'");
     }
-    if (opening.isBefore(now) || opening.isAfter(now.plusMillis(AnnounceSale.MAX_DELAY_MILLIS))) {
+    if (opening.isBefore(now)
+        || opening.isAfter(now.plusMillis(Controller.MAX_SALE_DELAY_MILLIS))) {
       throw remote.createUsageError("--at must be within the next 30 days, but is '" + text + "'");
     }
     return opening;

@@ -178,6 +178,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (policy.getPinnedReplicationQuorum() != 0) {
       parts.add("replication quorum pinned to " + policy.getPinnedReplicationQuorum());
     }
+    if (policy.getMinReplicationQuorum() != 0) {
+      parts.add("replication quorum at least " + policy.getMinReplicationQuorum());
+    }
     if (!policy.getPinnedReadStrategy().isEmpty()) {
       parts.add("read strategy pinned to " + policy.getPinnedReadStrategy());
     }

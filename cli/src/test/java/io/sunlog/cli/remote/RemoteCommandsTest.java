@@ -3,11 +3,13 @@ package io.sunlog.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
-import io.sunlog.api.TicketFields;
+import io.sunlog.api.ChangeFields;
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
@@ -29,6 +31,7 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -426,15 +429,29 @@ class RemoteCommandsTest {
     if (request.hasCreateClient()) {
       return OK + "client {client_id: 'c'}";
     }
-    if (TicketFields.isChange(request)) {
-      TicketFields fields = TicketFields.readFrom(request);
-      if (fields.prepare()) {
-        return OK + "ticket_result {ticket: 't'}";
+    if (request.hasGetPolicy()) {
+      return OK + "policy_result {revision: 7}";
+    }
+    if (request.getRecover().getPrepare()) {
+      return OK + "recovery {token: 't'}";
+    }
+    if (request.getRecover().getConfirm()) {
+      if (!request.getRecover().getToken().equals("t")) {
+        return "outcome: OUTCOME_INVALID message: 'the confirmation has no token'";
       }
-      if (!fields.ticket().equals("t")) {
-        return "outcome: OUTCOME_INVALID message: 'the change has no ticket'";
+      request =
+          request.toBuilder().setRecover(request.getRecover().toBuilder().clearToken()).build();
+    } else if (ChangeFields.isChange(request)) {
+      if (!ChangeFields.readExpectedRevision(request).equals(OptionalLong.of(7))
+          || !WriteIdentity.readFrom(request).clientId().equals("c")) {
+        return "outcome: OUTCOME_INVALID message: 'the change has no revision or no client id'";
       }
-      request = TicketFields.NONE.applyTo(request);
+      Request.Builder plain = new WriteIdentity("", 0, 0).applyTo(request).toBuilder();
+      Message.Builder body =
+          plain.getFieldBuilder(
+              Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber()));
+      body.clearField(body.getDescriptorForType().findFieldByName("expected_revision"));
+      request = plain.build();
     }
     requests.add(request.toBuilder().clearRequestId().build());
     return responses.isEmpty() ? OK : responses.remove();

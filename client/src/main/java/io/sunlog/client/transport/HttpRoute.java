@@ -81,6 +81,7 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
       case GET_STATUS -> createRoute(GET, "status", ResultCase.STATUS);
       case MOVE_LEADER -> createRoute(POST, "admin/leader", none);
       case ANNOUNCE_SALE -> createRoute(POST, "admin/announce", none);
+      case GET_POLICY -> createRoute(GET, "admin/policy", ResultCase.POLICY_RESULT);
       case SET_POLICY -> createRoute(POST, "admin/policy", none);
       case EXPLAIN_CONTROLLER -> createRoute(GET, "admin/explain", ResultCase.EXPLANATION);
       case RECOVER -> createRoute(POST, "admin/recover", ResultCase.RECOVERY);

@@ -60,18 +60,12 @@ final class JsonResponseReader {
     Message.Builder result =
         resultField == null ? Empty.newBuilder() : response.newBuilderForField(resultField);
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      if (name.equals("ticket")) {
-        // A prepared change has this result instead of its operation's.
-        readField(response.getTicketResultBuilder(), name, json);
-        continue;
-      }
       FieldDescriptor field = findField(response, name);
       readField(
           field != null && field.getRealContainingOneof() == null ? response : result, name, json);
     }
     Message built = result.build();
     if (resultField != null
-        && !response.hasTicketResult()
         && ((response.getOutcome() == Outcome.OUTCOME_OK && route.isResultRequired())
             || built.getSerializedSize() > 0)) {
       response.setField(resultField, built);

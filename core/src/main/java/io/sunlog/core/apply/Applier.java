@@ -8,9 +8,11 @@ import io.sunlog.core.execution.BatchExecutor;
 import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.ExecutionState;
 import io.sunlog.core.execution.ExecutionTimer;
+import io.sunlog.core.execution.OperatorState;
 import io.sunlog.core.execution.StateExecutor;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.ChangeResult;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -57,6 +59,10 @@ public final class Applier {
 
     /** Observes an applied entry that has no commands. */
     default void handleProtocolEntry(LogEntry entry, Payload payload) {}
+
+    /** Observes the {@code result} of {@code change}, the payload of the entry at {@code index}. */
+    default void handleChangeResult(
+        long index, Payload.OperatorChange change, ChangeResult result) {}
   }
 
   /** Applies {@code entries}, in several runs if a slice ends or their results are large. */
@@ -110,6 +116,7 @@ public final class Applier {
       List<FeedRecord> newRecords = records;
       long newDurationNanos = durationNanos;
       MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
+      OperatorState newOperatorState = executor.getState().getOperatorState();
       publishedCount = appliedCount;
       records = new ArrayList<>();
       durationNanos = 0;
@@ -120,6 +127,7 @@ public final class Applier {
                     - newRecords.getFirst().entry().getFirstIndex()
                     + 1,
                 newDurationNanos);
+            setOperatorState(newOperatorState);
             publishRecords(newEntries, newRecords, newMemoryUse);
             costs.finishRound(state.getIndex());
           });
@@ -149,6 +157,7 @@ public final class Applier {
 
   private AppliedState state;
   private LogPosition queuedPosition;
+  private OperatorState operatorState;
   private TuningPolicy policy;
   private MemoryUse memoryUse;
   private long appliedBytes;
@@ -171,7 +180,8 @@ public final class Applier {
     LogPrefix prefix = state.getPrefix();
     queuedPosition = prefix.position();
     memoryUse = state.getExecutionState().measureMemoryUse();
-    policy = state.overridePolicy(context.getConfiguredPolicy());
+    operatorState = state.getExecutionState().getOperatorState();
+    policy = operatorState.overridePolicy(context.getConfiguredPolicy());
     executor = new StateExecutor(state.getExecutionState(), prefix, callbacks);
     ExecutionTimer timer = new ExecutionTimer(batchExecutor.getClock());
     queue = new ExecutionQueue(context, batchExecutor, callbacks, timer);
@@ -209,7 +219,11 @@ public final class Applier {
     return queuedPosition;
   }
 
-  /** Returns the configured policy with the operator's committed changes. */
+  public OperatorState getOperatorState() {
+    return operatorState;
+  }
+
+  /** Returns the applied log's cluster-wide settings, with this replica's lease settings. */
   public TuningPolicy getPolicy() {
     return policy;
   }
@@ -368,7 +382,7 @@ public final class Applier {
       state = installed;
       queuedPosition = prefix.position();
       memoryUse = state.getExecutionState().measureMemoryUse();
-      policy = state.overridePolicy(context.getConfiguredPolicy());
+      setOperatorState(state.getExecutionState().getOperatorState());
       queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
     }
   }
@@ -407,21 +421,32 @@ public final class Applier {
     queue.startTasks();
   }
 
+  @SuppressWarnings("ReferenceEquality") // An entry that changes the state replaces the instance.
+  private void setOperatorState(OperatorState next) {
+    if (next != operatorState) {
+      operatorState = next;
+      policy = next.overridePolicy(context.getConfiguredPolicy());
+    }
+  }
+
   /** {@code entries} are those that end in {@code records}. */
   private void publishRecords(
       List<LogEntry> entries, List<FeedRecord> records, MemoryUse newMemoryUse) {
     for (LogEntry entry : entries) {
       Payload payload = entry.hasCommands() ? null : entry.decodePayload();
       state.observeEntry(entry, payload);
-      if (payload instanceof Payload.PolicyChange) {
-        policy = state.overridePolicy(context.getConfiguredPolicy());
-      }
       if (payload != null) {
         listener.handleProtocolEntry(entry, payload);
       }
     }
     for (FeedRecord record : records) {
       appliedBytes += record.entry().getEncoded().length;
+      if (!record.entry().hasCommands()
+          && record.entry().decodePayload() instanceof Payload.OperatorChange change) {
+        byte[] result = record.expandCommands().getFirst().result();
+        listener.handleChangeResult(
+            record.entry().getIndex(), change, ChangeResult.decodeResult(result));
+      }
     }
     memoryUse = newMemoryUse;
     feed.appendRecords(records);

@@ -10,15 +10,6 @@ public interface Effects {
 
   void submitDiskRequest(DiskRequest request);
 
-  /**
-   * Submits the settings of the configuration file as a {@link
-   * io.sunlog.core.request.Request.ReportSettings}, and then runs {@code callback} on the replica's
-   * thread. A host without such a file runs it at once.
-   */
-  default void refreshSettings(Runnable callback) {
-    callback.run();
-  }
-
   /** Reports an infrequent event, for logs and for the simulator's coverage counts. */
   void reportEvent(ProtocolEvent event, String detail);
 }

@@ -19,6 +19,8 @@ public enum ProtocolEvent {
   QUORUM_CHANGE_APPENDED,
   QUORUM_CHANGE_TRUNCATED,
   CLUSTER_VERSION_APPENDED,
+  /** This replica's configuration has other cluster-wide settings than the log, which applies. */
+  CONFIGURED_SETTINGS_IGNORED,
   GRANT_APPENDED,
   /** The leader appended a revocation, after the holder's release. */
   GRANT_RELEASED,

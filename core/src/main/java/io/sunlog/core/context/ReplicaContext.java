@@ -241,11 +241,6 @@ public final class ReplicaContext {
     effects.submitDiskRequest(request);
   }
 
-  /** See {@link Effects#refreshSettings}. */
-  public void refreshSettings(Runnable callback) {
-    effects.refreshSettings(callback);
-  }
-
   public void reportEvent(ProtocolEvent event, String detail) {
     effects.reportEvent(event, detail);
   }

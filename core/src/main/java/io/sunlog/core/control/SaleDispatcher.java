@@ -15,17 +15,15 @@ final class SaleDispatcher {
 
   private final ReplicaContext context;
   private final Applier applier;
-  private final HostReports hosts;
   private final Controller controller;
 
   /** The due sales that the controller has received, and may since have ended. */
   private final List<Sale> dispatchedSales = new ArrayList<>();
 
-  SaleDispatcher(
-      ReplicaContext context, Applier applier, HostReports hosts, Controller controller) {
+  SaleDispatcher(ReplicaContext context, Applier applier, Controller controller) {
     this.context = context;
     this.applier = applier;
-    this.hosts = hosts;
+
     this.controller = controller;
   }
 
@@ -38,7 +36,7 @@ final class SaleDispatcher {
   }
 
   void dispatchDueSales() {
-    removeLoggedSalesFromController();
+
     List<Sale> dueSales = listDueSales(DISPATCH_LEAD_MILLIS);
     for (Sale sale : List.copyOf(dispatchedSales)) {
       if (!getSales().contains(sale)) {
@@ -48,7 +46,7 @@ final class SaleDispatcher {
     }
     dispatchedSales.retainAll(dueSales);
     for (Sale sale : dueSales) {
-      long delayNanos = computeDelayNanos(sale, hosts.getClusterTimeMillis());
+      long delayNanos = computeDelayNanos(sale, context.getWallTimeMillis());
       if (!dispatchedSales.contains(sale)
           && controller.announceSale(getRegion(sale), delayNanos, context.getNowNanos())) {
         dispatchedSales.add(sale);
@@ -58,7 +56,7 @@ final class SaleDispatcher {
 
   /** Returns the sales that have yet to open. */
   List<PendingSale> listPendingSales() {
-    long timeMillis = hosts.getClusterTimeMillis();
+    long timeMillis = context.getWallTimeMillis();
     return getSales().stream()
         .filter(sale -> sale.openingMillis() > timeMillis)
         .map(
@@ -68,42 +66,8 @@ final class SaleDispatcher {
         .toList();
   }
 
-  /** Returns the controller's sales that are neither in the applied state nor about to open. */
-  List<PendingSale> listUnloggedSales() {
-    return controller.listSales(context.getNowNanos()).stream()
-        .filter(sale -> precedesDispatch(sale) && !isLogged(sale))
-        .toList();
-  }
-
-  /** Once the log has a region's sales from before protocol 3, it is their only record. */
-  private void removeLoggedSalesFromController() {
-    List<PendingSale> sales = controller.listSales(context.getNowNanos());
-    for (String region : sales.stream().map(PendingSale::region).distinct().toList()) {
-      if (sales.stream()
-          .filter(sale -> sale.region().equals(region))
-          .allMatch(sale -> precedesDispatch(sale) && isLogged(sale))) {
-        controller.cancelAnnouncements(region);
-      }
-    }
-  }
-
-  /** Returns whether {@code sale} opens too late to have been dispatched by any leader. */
-  private boolean precedesDispatch(PendingSale sale) {
-    return sale.openingNanos() - context.getNowNanos()
-        > 2 * DISPATCH_LEAD_MILLIS * Timeouts.MILLISECOND;
-  }
-
-  private boolean isLogged(PendingSale sale) {
-    long openingMillis =
-        hosts.getClusterTimeMillis()
-            + (sale.openingNanos() - context.getNowNanos()) / Timeouts.MILLISECOND;
-    return getSales().stream()
-        .filter(logged -> getRegion(logged).equals(sale.region()))
-        .anyMatch(logged -> logged.replacesSale(new Sale(logged.replica(), openingMillis)));
-  }
-
   private List<Sale> listDueSales(long leadMillis) {
-    long timeMillis = hosts.getClusterTimeMillis();
+    long timeMillis = context.getWallTimeMillis();
     return getSales().stream()
         .filter(
             sale ->
@@ -117,7 +81,7 @@ final class SaleDispatcher {
   }
 
   private List<Sale> getSales() {
-    return applier.getState().getSaleSchedule().sales();
+    return applier.getOperatorState().getSales().sales();
   }
 
   private String getRegion(Sale sale) {

@@ -1,20 +1,19 @@
 package io.sunlog.core.control;
 
 import io.sunlog.core.apply.Applier;
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LoadMeter;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.OpenGrant;
-import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.ArrayDeque;
@@ -42,11 +41,11 @@ public final class Tuner {
   private final Applier applier;
   private final LoadMeter loadMeter;
   private final Controller controller;
-  private final HostReports hosts;
   private final SaleDispatcher sales;
   private ReplicaContext.Stopwatch sincePlan;
   private final ReplicaContext.Stopwatch sinceStateSent;
   private ExportedState latestState = ExportedState.NONE;
+  private boolean configurationCompared;
 
   public Tuner(
       ReplicaContext context,
@@ -59,14 +58,30 @@ public final class Tuner {
     this.applier = applier;
     this.loadMeter = loadMeter;
     this.controller = controller;
-    hosts = new HostReports(context, local, applier);
-    sales = new SaleDispatcher(context, applier, hosts, controller);
+
+    sales = new SaleDispatcher(context, applier, controller);
     sincePlan = context.createStopwatch();
     sinceStateSent = context.createStopwatch();
   }
 
-  public HostReports getHosts() {
-    return hosts;
+  /** Warns, once the log of the present term is applied, if it overrides the configuration. */
+  public void compareConfiguration() {
+    if (configurationCompared
+        || !applier.getOperatorState().isSeeded()
+        || applier.getState().getTerm() != local.terms().getTerm()
+        || !local.terms().hasRecentLeaderMessage()
+        || applier.getAppliedIndex() < local.terms().getHighestKnownCommitIndex()) {
+      return;
+    }
+    configurationCompared = true;
+    List<String> keys = applier.getPolicy().listDifferingKeys(context.getConfiguredPolicy());
+    if (!keys.isEmpty()) {
+      context.reportEvent(
+          ProtocolEvent.CONFIGURED_SETTINGS_IGNORED,
+          "the log has other values than the configuration for "
+              + String.join(", ", keys)
+              + "; the log's apply, and `sunlog controller set` changes them");
+    }
   }
 
   public void startLeadership(boolean handoff) {
@@ -104,8 +119,7 @@ public final class Tuner {
                 applier.getPolicy(),
                 replicas,
                 local.slowReplicas().getSlowSet(),
-                grants.get(),
-                findDivergentReplicas()));
+                grants.get()));
     if (sinceStateSent.restartIfElapsed(STATE_INTERVAL_NANOS)) {
       sendState(context.getPeerSet());
     }
@@ -160,18 +174,6 @@ public final class Tuner {
     latestState = new ExportedState(state, context.getNowNanos() - transitNanos, List.of());
   }
 
-  /** Announces a sale in memory only, before protocol 3. Returns whether the controller took it. */
-  public boolean announceSale(String region, long delayNanos) {
-    boolean accepted = controller.announceSale(region, delayNanos, context.getNowNanos());
-    sendState(context.getPeerSet());
-    return accepted;
-  }
-
-  /** Returns the sales from before protocol 3 that the applied log does not have. */
-  public List<PendingSale> listUnloggedSales() {
-    return sales.listUnloggedSales();
-  }
-
   public void cancelAnnouncements(String region) {
     controller.cancelAnnouncements(region);
     sendState(context.getPeerSet());
@@ -187,17 +189,6 @@ public final class Tuner {
 
   public byte[] explainPlan() {
     return controller.explainPlan(sales.listPendingSales(), context.getNowNanos());
-  }
-
-  /** A replica of protocol 2 has leases on by default, and does not report its settings. */
-  private int findDivergentReplicas() {
-    int replicas = ReplicaSets.EMPTY;
-    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
-      if (peer != context.getSelf() && !local.peers().supportsProtocol(peer, 3)) {
-        replicas |= ReplicaSets.of(peer);
-      }
-    }
-    return applier.getPolicy().leasesEnabled() ? ReplicaSets.EMPTY : replicas;
   }
 
   private void deliverNextReport() {
@@ -228,9 +219,7 @@ public final class Tuner {
     return new Observation.ReplicaObservation(
         peers.getBootId(peer),
         peers.isHealthy(peer),
-        eligibleLeader
-            && !local.slowReplicas().hasLateResponses(peer)
-            && !hosts.rejectsLeadership(peer),
+        eligibleLeader && !local.slowReplicas().hasLateResponses(peer),
         heartbeat.roundTripMicros(),
         heartbeat.syncMicros(),
         heartbeat.load());

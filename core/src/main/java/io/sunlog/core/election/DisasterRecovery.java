@@ -4,11 +4,11 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.RecoveryToken;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import java.nio.charset.StandardCharsets;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the operator's request to restart a cluster that has lost more than {@code f} disks. */
 public final class DisasterRecovery {
-  /** The state to which a ticket's confirmation applies. */
+  /** The state to which a token's confirmation applies. */
   private record Loss(long generation, LogPosition lastPosition, long certainIndex) {}
 
   private final ReplicaContext context;
@@ -39,8 +39,8 @@ public final class DisasterRecovery {
   /** Returns whether {@code request} is a step of a {@link Request.Recover}. */
   public static boolean isRecovery(Request request) {
     return request instanceof Request.Recover
-        || request instanceof Request.PrepareChange(Request.Recover _)
-        || request instanceof Request.ExecuteChange(Request.Recover _, _, _);
+        || request instanceof Request.PrepareRecovery
+        || request instanceof Request.ConfirmRecovery;
   }
 
   /** Returns the replica that must lead a recovery: the one with the most up-to-date log. */
@@ -55,35 +55,35 @@ public final class DisasterRecovery {
    * the caller then repeats the request.
    */
   public @Nullable Outcome executeRequest(Request.Administration request) {
-    if (request instanceof Request.ExecuteChange(Request.Recover recover, Ticket ticket, _)
+    if (request instanceof Request.ConfirmRecovery(Request.Recover recover, RecoveryToken token)
         && recover.confirmed()) {
-      return executeRecovery(ticket);
+      return executeRecovery(token);
     }
     Outcome report = describeLoss();
-    return request instanceof Request.PrepareChange && report instanceof Outcome.Completed
-        ? issueTicket()
+    return request instanceof Request.PrepareRecovery && report instanceof Outcome.Completed
+        ? issueToken()
         : report;
   }
 
-  private Outcome issueTicket() {
+  private Outcome issueToken() {
     if (!getLoss().equals(offeredLoss)) {
       offeredLoss = getLoss();
       offeredRandomBits = context.getRandom().nextLong();
     }
-    return new Outcome.TicketIssued(
-        new Ticket(local.metadata().getGeneration(), 0, offeredRandomBits));
+    return new Outcome.TokenIssued(
+        new RecoveryToken(local.metadata().getGeneration(), offeredRandomBits));
   }
 
   /**
    * Never refuses, because another copy may start the recovery. A copy that arrives after the log
    * or the generation has changed gives no confirmation: the operator has not accepted that loss.
    */
-  private @Nullable Outcome executeRecovery(Ticket ticket) {
+  private @Nullable Outcome executeRecovery(RecoveryToken token) {
     long generation = local.metadata().getGeneration();
-    if (getLoss().equals(offeredLoss) && ticket.randomBits() == offeredRandomBits) {
+    if (getLoss().equals(offeredLoss) && token.randomBits() == offeredRandomBits) {
       candidate.confirmRecovery();
     }
-    return generation > ticket.term()
+    return generation > token.generation()
             && local.terms().hasRecentLeaderMessage()
             && candidate.isElectable()
             && isRecoveryEntryReplicated()

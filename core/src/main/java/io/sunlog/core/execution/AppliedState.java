@@ -3,6 +3,7 @@ package io.sunlog.core.execution;
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.disk.UnsupportedVersionException;
+import io.sunlog.core.legacy.LegacyOperatorState;
 import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
@@ -15,16 +16,12 @@ import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.Versions;
-import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,21 +31,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppliedState {
   /**
-   * Version 1 has no cluster version, no memory budget, no wall clock offset and no {@link
-   * ChangeHistory}. Version 2, which is written before protocol 3, has no {@link SaleSchedule}, no
-   * lost indexes, and one configured value for each setting.
+   * Version 1 has no cluster version, no memory budget and no wall clock offset, and version 2 no
+   * lost indexes. Up to version 3, {@link LegacyOperatorState} replaces the {@link OperatorState}.
    */
   private static final byte FORMAT_VERSION = 4;
 
-  /** Set in a policy change's count of configured values if its unread files follow. */
-  private static final int UNREAD_FILES_FLAG = 0x80;
-
   private final ExecutionState executionState;
   private final GrantTable grants;
-  private final Map<TuningPolicy.Setting, Payload.PolicyChange> policyChanges =
-      new EnumMap<>(TuningPolicy.Setting.class);
-  private ChangeHistory changeHistory = new ChangeHistory();
-  private SaleSchedule saleSchedule = SaleSchedule.EMPTY;
   private IndexSet lostIndexes = IndexSet.EMPTY;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
   private long retentionIndex = 1;
@@ -91,10 +80,6 @@ public final class AppliedState {
     return grants;
   }
 
-  public ChangeHistory getChangeHistory() {
-    return changeHistory;
-  }
-
   /** Returns the indexes that restores and recoveries have skipped in this state's history. */
   public IndexSet getLostIndexes() {
     return lostIndexes;
@@ -105,28 +90,8 @@ public final class AppliedState {
     return retentionIndex;
   }
 
-  public SaleSchedule getSaleSchedule() {
-    return saleSchedule;
-  }
-
-  /** Returns the last change of each setting. */
-  public List<Payload.PolicyChange> listPolicyChanges() {
-    return List.copyOf(policyChanges.values());
-  }
-
   public ExecutionState getExecutionState() {
     return executionState;
-  }
-
-  /** Returns {@code configured} with the operator's changes. */
-  public TuningPolicy overridePolicy(TuningPolicy configured) {
-    TuningPolicy policy = configured;
-    for (Payload.PolicyChange change : policyChanges.values()) {
-      if (change.listConfiguredValues().contains(configured.getValue(change.setting()))) {
-        policy = policy.withValue(change.setting(), change.value());
-      }
-    }
-    return policy;
   }
 
   /** Applies {@code entry} to the protocol's state. {@code payload} is null if it has commands. */
@@ -149,11 +114,8 @@ public final class AppliedState {
     if (payload == null) {
       return;
     }
-    changeHistory.observeEntry(entry, payload);
     switch (payload) {
       case Payload.Configuration configuration -> quorums = configuration.quorums();
-      case Payload.PolicyChange change -> policyChanges.put(change.setting(), change);
-      case Payload.OperatorAction action -> saleSchedule = saleSchedule.applyAction(action);
       case Payload.ClusterVersion next -> {
         checkInvariant(
             next.includesVersion(clusterVersion),
@@ -168,6 +130,10 @@ public final class AppliedState {
           lostIndexes = LostIndexes.addRange(lostIndexes, entry.getPreviousIndex() + 1, index - 1);
       case Payload.Command _,
           Payload.NoOp _,
+          Payload.InitialSettings _,
+          Payload.OperatorChange _,
+          Payload.PolicyChange _,
+          Payload.OperatorAction _,
           Payload.MemoryBudget _,
           Payload.Handoff _,
           Payload.Rejoin _,
@@ -185,20 +151,12 @@ public final class AppliedState {
 
   /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
   public Snapshot createSnapshot(ExecutionState.Capture capture) {
-    return assembleSnapshot(
-        clusterVersion,
-        retentionIndex,
-        getPrefix(),
-        listPolicyChanges(),
-        capture,
-        changeHistory,
-        saleSchedule,
-        lostIndexes);
+    return assembleSnapshot(clusterVersion, retentionIndex, getPrefix(), capture, lostIndexes);
   }
 
   /**
    * Returns the snapshot from which a restored cluster starts. It has term 0, in which no leader
-   * writes, and neither grants, pins nor sessions.
+   * writes, and neither grants, settings nor sessions.
    *
    * @param backupIndex the index of the state in the former cluster
    */
@@ -214,16 +172,14 @@ public final class AppliedState {
         new ExecutionState.Capture(
             null,
             WallClockOffset.UNKNOWN,
+            OperatorState.EMPTY,
             SessionTable.createExpiredThrough(image.index() - 1).captureSnapshot(),
             image.stateMachine());
     return assembleSnapshot(
         new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
         /* retentionIndex= */ 1,
         prefix,
-        List.of(),
         capture,
-        new ChangeHistory(),
-        SaleSchedule.EMPTY,
         LostIndexes.addRange(image.lostIndexes(), backupIndex + 1, image.index()));
   }
 
@@ -231,22 +187,11 @@ public final class AppliedState {
       Payload.ClusterVersion clusterVersion,
       long retentionIndex,
       LogPrefix prefix,
-      List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
-      ChangeHistory history,
-      SaleSchedule sales,
       IndexSet lostIndexes) {
     List<Snapshot> snapshots =
         List.of(
-            captureProtocolState(
-                clusterVersion,
-                retentionIndex,
-                prefix,
-                changes,
-                capture,
-                history.captureSnapshot(),
-                sales.captureSnapshot(),
-                lostIndexes),
+            captureProtocolState(clusterVersion, retentionIndex, prefix, capture, lostIndexes),
             capture.sessions(),
             capture.stateMachine());
     return Snapshot.concatenateParts(
@@ -257,16 +202,13 @@ public final class AppliedState {
       Payload.ClusterVersion clusterVersion,
       long retentionIndex,
       LogPrefix prefix,
-      List<Payload.PolicyChange> changes,
       ExecutionState.Capture capture,
-      Snapshot history,
-      Snapshot sales,
       IndexSet lostIndexes) {
-    int version = FORMAT_VERSION;
+    OperatorState operatorState = capture.operatorState();
     Payload.MemoryBudget budget = capture.budget();
     long wallClockOffsetMillis = capture.wallClockOffset().millis();
     return output -> {
-      output.writeByte(version);
+      output.writeByte(FORMAT_VERSION);
       output.writeInt(clusterVersion.protocol());
       output.writeInt(clusterVersion.stateMachine());
       output.writeLong(retentionIndex);
@@ -276,36 +218,15 @@ public final class AppliedState {
       output.writeByte(prefix.quorums().replicationQuorum());
       output.writeByte(prefix.quorums().readQuorum());
       GrantTable.writeGrants(prefix.grants(), output);
-      output.writeByte(changes.size());
-      for (Payload.PolicyChange change : changes) {
-        output.writeByte(change.setting().getCode());
-        output.writeInt(change.value());
-        if (version >= 3) {
-          int otherValueCount = change.otherConfiguredValues().size();
-          if (change.unreadFiles() instanceof Payload.UnreadFiles(int replicas, long timeMillis)) {
-            output.writeByte(otherValueCount | UNREAD_FILES_FLAG);
-            output.writeInt(replicas);
-            output.writeLong(timeMillis);
-          } else {
-            output.writeByte(otherValueCount);
-          }
-        }
-        for (int configuredValue : change.listConfiguredValues()) {
-          output.writeInt(configuredValue);
-        }
-      }
+      operatorState.writeState(output);
       output.writeBoolean(budget != null);
       if (budget != null) {
         output.writeByte(budget.replica());
         output.writeLong(budget.stateBytes());
         output.writeLong(budget.sessionBytes());
       }
-      history.writeTo(output);
       output.writeLong(wallClockOffsetMillis);
-      if (version >= 3) {
-        sales.writeTo(output);
-        LostIndexes.writeIndexes(lostIndexes, output);
-      }
+      LostIndexes.writeIndexes(lostIndexes, output);
     };
   }
 
@@ -329,21 +250,24 @@ public final class AppliedState {
             input.readLong(),
             new QuorumConfiguration(input.readByte(), input.readByte()),
             GrantTable.readGrants(position.term(), input));
-    List<Payload.PolicyChange> changes = new ArrayList<>();
-    for (int remaining = input.readByte(); remaining > 0; remaining--) {
-      changes.add(readPolicyChange(input, version));
-    }
+    OperatorState operatorState =
+        version >= 4
+            ? OperatorState.readState(input)
+            : OperatorState.EMPTY.observeEntries(LegacyOperatorState.readPins(input, version));
     Payload.MemoryBudget budget = version > 1 && input.readBoolean() ? readBudget(input) : null;
-    ChangeHistory history =
-        version == 1 ? new ChangeHistory() : ChangeHistory.restoreSnapshot(input);
+    if (version == 2 || version == 3) {
+      LegacyOperatorState.skipChangeHistory(input);
+    }
     WallClockOffset wallClockOffset =
         version == 1 ? WallClockOffset.UNKNOWN : new WallClockOffset(input.readLong());
-    SaleSchedule sales = version >= 3 ? SaleSchedule.restoreSnapshot(input) : SaleSchedule.EMPTY;
+    if (version == 3) {
+      operatorState = operatorState.observeEntries(LegacyOperatorState.readAnnouncements(input));
+    }
     IndexSet lostIndexes = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
-    changes.forEach(change -> state.policyChanges.put(change.setting(), change));
+    state.executionState.setOperatorState(operatorState);
     if (budget != null) {
       state.executionState.applyBudget(budget);
     }
@@ -352,8 +276,6 @@ public final class AppliedState {
     state.clusterVersion = clusterVersion;
     state.retentionIndex = retentionIndex;
     state.executionState.enableVersion(clusterVersion);
-    state.changeHistory = history;
-    state.saleSchedule = sales;
     state.lostIndexes = lostIndexes;
     return state;
   }
@@ -382,23 +304,6 @@ public final class AppliedState {
       throw new IOException(
           "the snapshot's lost indexes are malformed: " + malformed.getMessage(), malformed);
     }
-  }
-
-  private static Payload.PolicyChange readPolicyChange(DataInputStream input, int version)
-      throws IOException {
-    TuningPolicy.Setting setting = TuningPolicy.Setting.fromCode(input.readByte());
-    int value = input.readInt();
-    List<Integer> configuredValues = new ArrayList<>();
-    int countAndFlag = version >= 3 ? input.readUnsignedByte() : 0;
-    Payload.UnreadFiles unreadFiles =
-        (countAndFlag & UNREAD_FILES_FLAG) == 0
-            ? null
-            : new Payload.UnreadFiles(input.readInt(), input.readLong());
-    for (int remaining = 1 + (countAndFlag & ~UNREAD_FILES_FLAG); remaining > 0; remaining--) {
-      configuredValues.add(input.readInt());
-    }
-    return Payload.PolicyChange.create(setting, value, configuredValues, null)
-        .withUnreadFiles(unreadFiles);
   }
 
   private static Payload.ClusterVersion readClusterVersion(DataInputStream input)

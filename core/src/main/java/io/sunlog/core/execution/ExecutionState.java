@@ -1,19 +1,24 @@
 package io.sunlog.core.execution;
 
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ChangeResult;
 import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.FeedRecordBuilder;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.OperatorCodec;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.WallClockOffset;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.ResultBatch;
 import io.sunlog.core.session.SessionTable;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** The state machine and the sessions. One thread at a time owns them, and makes all calls. */
 public final class ExecutionState {
   private static final byte[] NO_RESULT = {};
+
+  /** A random constant. */
+  private static final long OPERATOR_COMMAND_PREFIX = 0xB6D1_47E9_0C5A_F382L;
 
   /** The commands whose state is loaded together. It must fit in the processor's cache. */
   private static final int GROUP_COMMAND_COUNT = 64;
@@ -41,6 +49,7 @@ public final class ExecutionState {
   public record Capture(
       Payload.@Nullable MemoryBudget budget,
       WallClockOffset wallClockOffset,
+      OperatorState operatorState,
       Snapshot sessions,
       Snapshot stateMachine) {}
 
@@ -51,6 +60,7 @@ public final class ExecutionState {
   private Payload.@Nullable MemoryBudget budget;
   private int enabledVersion = StateMachine.INITIAL_VERSION;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
+  private OperatorState operatorState = OperatorState.EMPTY;
 
   /** The number of executed commands of the entry that is being applied. */
   private int nextOrdinal;
@@ -83,6 +93,10 @@ public final class ExecutionState {
     }
   }
 
+  public OperatorState getOperatorState() {
+    return operatorState;
+  }
+
   public MemoryUse measureMemoryUse() {
     return new MemoryUse(stateMachine.getModelledBytes(), sessions.getModelledBytes(), budget);
   }
@@ -93,7 +107,11 @@ public final class ExecutionState {
 
   public Capture captureSnapshot() {
     return new Capture(
-        budget, wallClockOffset, sessions.captureSnapshot(), stateMachine.captureSnapshot());
+        budget,
+        wallClockOffset,
+        operatorState,
+        sessions.captureSnapshot(),
+        stateMachine.captureSnapshot());
   }
 
   /** The image includes the executed commands of an incomplete entry after {@code index}. */
@@ -120,7 +138,7 @@ public final class ExecutionState {
     LogEntry feedEntry = entry.withWallTime(wallClockOffset.computeWallTime(entry));
     CommandBatch batch = entry.getBatch();
     if (batch == null) {
-      applyProtocolEntry(entry);
+      applyProtocolEntry(feedEntry);
       finishEntry(entry);
       return feedRecord.build(feedEntry);
     }
@@ -158,6 +176,10 @@ public final class ExecutionState {
 
   void setWallClockOffset(WallClockOffset offset) {
     wallClockOffset = offset;
+  }
+
+  void setOperatorState(OperatorState state) {
+    operatorState = state;
   }
 
   StateMachine getStateMachine() {
@@ -223,6 +245,7 @@ public final class ExecutionState {
   }
 
   private void applyProtocolEntry(LogEntry entry) {
+    byte[] result = NO_RESULT;
     switch (entry.decodePayload()) {
       case Payload.Recovery(long lastKeptIndex, long movedCount) -> {
         movedOffset = entry.getIndex() - lastKeptIndex;
@@ -230,9 +253,46 @@ public final class ExecutionState {
       }
       case Payload.MemoryBudget newBudget -> applyBudget(newBudget);
       case Payload.ClusterVersion version -> enableVersion(version);
-      default -> {}
+      case Payload.OperatorChange change -> result = applyChange(entry, change);
+      case Payload other -> operatorState = operatorState.observeEntry(other);
     }
-    feedRecord.addResult(AppliedEntry.Disposition.PROTOCOL, NO_RESULT);
+    feedRecord.addResult(AppliedEntry.Disposition.PROTOCOL, result);
+  }
+
+  /** Returns the encoded {@link ChangeResult}. */
+  private byte[] applyChange(LogEntry entry, Payload.OperatorChange change) {
+    WriteId id = change.id();
+    SessionTable.Execution execution =
+        sessions.applyCommand(
+            entry.getIndex(),
+            new Payload.ClientCommand(
+                id.clientId(),
+                id.sequence(),
+                id.firstUnansweredSequence(),
+                createSessionCommand(change.command())),
+            () -> {
+              ChangeResult result = operatorState.validateChange(change, entry);
+              if (result.code() == ChangeResult.Code.APPLIED) {
+                operatorState = operatorState.applyCommand(change.command(), entry);
+              }
+              return result.encodeResult();
+            });
+    return switch (execution.disposition()) {
+      case SEQUENCE_REUSED ->
+          new ChangeResult(ChangeResult.Code.SEQUENCE_REUSED, entry.getIndex(), 0).encodeResult();
+      case SESSION_EXPIRED ->
+          new ChangeResult(ChangeResult.Code.SESSION_EXPIRED, entry.getIndex(), 0).encodeResult();
+      default -> execution.result();
+    };
+  }
+
+  /** The prefix keeps a session from taking a state machine's command for {@code command}. */
+  private static byte[] createSessionCommand(OperatorCommand command) {
+    byte[] encoded = OperatorCodec.encodeCommand(command);
+    return ByteBuffer.allocate(Long.BYTES + encoded.length)
+        .putLong(OPERATOR_COMMAND_PREFIX)
+        .put(encoded)
+        .array();
   }
 
   private SessionTable.Execution applyCommand(

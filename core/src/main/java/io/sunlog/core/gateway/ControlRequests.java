@@ -1,24 +1,27 @@
 package io.sunlog.core.gateway;
 
+import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.control.HostReports;
 import io.sunlog.core.election.DisasterRecovery;
 import io.sunlog.core.leader.Administrator;
+import io.sunlog.core.log.ChangeResult;
 import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Ticket;
+import io.sunlog.core.log.OperatorCommand;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.RecoveryToken;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.state.TermState;
 import io.sunlog.core.support.Timeouts;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class ControlRequests {
   private static final int MAX_CLIENT_ID_REQUEST_COUNT = 1 << 17;
   private static final int MAX_OPERATOR_REQUEST_COUNT = 1024;
-
-  /** A ticket that takes this much longer than the round trip dates its request too vaguely. */
-  private static final long MAX_TICKET_JITTER_NANOS = 40 * Timeouts.MILLISECOND;
-
-  private static final int MAX_TICKET_ATTEMPT_COUNT = 3;
 
   private static final class PendingRequest {
     final long id;
@@ -64,9 +62,8 @@ public final class ControlRequests {
 
   private final ReplicaContext context;
   private final TermState terms;
-  private final PeerTable peers;
   private final Router router;
-  private final HostReports hosts;
+  private final Applier applier;
   private final Administrator administrator;
   private final DisasterRecovery disasterRecovery;
   private final Map<Long, PendingRequest> requestsById = new LinkedHashMap<>();
@@ -79,16 +76,15 @@ public final class ControlRequests {
   public ControlRequests(
       ReplicaContext context,
       TermState terms,
-      PeerTable peers,
       Router router,
-      HostReports hosts,
+      Applier applier,
       Administrator administrator,
       DisasterRecovery disasterRecovery) {
     this.context = context;
     this.terms = terms;
-    this.peers = peers;
+
     this.router = router;
-    this.hosts = hosts;
+    this.applier = applier;
     this.administrator = administrator;
     this.disasterRecovery = disasterRecovery;
     sinceScan = context.startStopwatch();
@@ -100,35 +96,53 @@ public final class ControlRequests {
 
   /** Admits a request from this replica's own client. */
   public void submitRequest(Request.Control request, Consumer<Outcome> callback) {
-    if (request
-        instanceof Request.TimestampedControl(Request.Administration inner, long receivedNanos)) {
-      submitRequest(inner, callback, Math.max(0, context.getNowNanos() - receivedNanos));
-    } else if (request instanceof Request.ReportSettings report) {
-      hosts.publishSettings(report);
-      callback.accept(new Outcome.Completed(0, new byte[0]));
-    } else {
-      submitRequest(request, callback, 0);
+    Request.Control validated;
+    try {
+      validated = validateRequest(request);
+    } catch (IllegalArgumentException invalid) {
+      callback.accept(new Outcome.Refused(String.valueOf(invalid.getMessage())));
+      return;
+    }
+    switch (validated) {
+      case Request.AnonymousChange change
+          when terms.hasRecentLeaderMessage() && terms.getHighestKnownCommitIndex() > 0 ->
+          admitRequest(
+              addClientId(change, createClientId()), callback, null, context.getNowNanos());
+      case Request.AnonymousChange change ->
+          submitSteps(
+              new Request.IssueClientId(),
+              outcome ->
+                  outcome instanceof Outcome.ClientIdIssued(ClientId clientId)
+                      ? addClientId(change, clientId)
+                      : null,
+              callback);
+      case Request.Recover recover when recover.confirmed() ->
+          submitSteps(
+              new Request.PrepareRecovery(recover),
+              outcome ->
+                  outcome instanceof Outcome.TokenIssued(RecoveryToken token)
+                      ? new Request.ConfirmRecovery(recover, token)
+                      : null,
+              callback);
+      default -> admitRequest(validated, callback, null, context.getNowNanos());
     }
   }
 
-  /** {@code hostDelayNanos} dates a ticket, but does not count towards the timeout. */
-  private void submitRequest(
-      Request.Control request, Consumer<Outcome> callback, long hostDelayNanos) {
-    if (request instanceof Request.Change change
-        && !(change instanceof Request.Recover recover && !recover.confirmed())) {
-      submitChange(change, callback, hostDelayNanos);
-    } else if (request instanceof Request.PrepareChange prepare) {
-      requestTicket(prepare, callback, context.getNowNanos(), hostDelayNanos, 1);
-    } else {
-      admitRequest(request, callback, null, context.getNowNanos());
+  /** Answers the copies of {@code change}, which this replica has applied with {@code result}. */
+  public void completeChange(Payload.OperatorChange change, ChangeResult result) {
+    if (operatorRequestCount == 0) {
+      return;
     }
+    Outcome outcome =
+        ChangeOutcomes.createOutcome(change, result, context.getMembership(), applier.getPolicy());
+    Request copy = new Request.ExecuteChange(change.withObjection(""));
+    requestsById.values().stream()
+        .filter(pending -> pending.request.equals(copy))
+        .toList()
+        .forEach(pending -> completeRequest(pending, outcome));
   }
 
   public void handleProxyRequest(int sender, long senderBootId, Message.ProxyRequest message) {
-    if (message.request() instanceof Request.ReportSettings report) {
-      hosts.recordSettings(sender, senderBootId, report);
-      return;
-    }
     ProxyOrigin origin = new ProxyOrigin(sender, senderBootId, message.requestId());
     PendingRequest earlier = requestsByOrigin.get(origin);
     if (earlier != null) {
@@ -139,25 +153,9 @@ public final class ControlRequests {
         message.request(),
         outcome ->
             context.sendMessage(
-                sender,
-                new Message.ProxyReply(
-                    senderBootId, message.requestId(), convertSendTime(outcome, origin))),
+                sender, new Message.ProxyReply(senderBootId, message.requestId(), outcome)),
         origin,
         context.getNowNanos());
-  }
-
-  /** Converts {@link Outcome.TicketIssued#sentNanos} for the replica of {@code origin}. */
-  private Outcome convertSendTime(Outcome outcome, ProxyOrigin origin) {
-    if (!(outcome instanceof Outcome.TicketIssued issued)) {
-      return outcome;
-    }
-    Long localNanos = issued.sentNanos();
-    return new Outcome.TicketIssued(
-        issued.ticket(),
-        issued.ageMillis(),
-        localNanos == null || !context.isProtocolEnabled(3)
-            ? null
-            : hosts.estimateSentNanos(origin.sender(), origin.bootId(), localNanos));
   }
 
   public void handleProxyReply(Message.ProxyReply reply) {
@@ -197,144 +195,52 @@ public final class ControlRequests {
     }
   }
 
-  /** The steps are separate requests, so a late reply to the first cannot answer the second. */
-  private void submitChange(
-      Request.Change change, Consumer<Outcome> callback, long hostDelayNanos) {
+  /** Checks what does not depend on the log, so a refusal holds for every copy of a change. */
+  private Request.Control validateRequest(Request.Control request) {
+    Membership membership = context.getMembership();
+    switch (request) {
+      case Request.Change change -> {
+        OperatorCommand command = change.createCommand(membership, context.getWallTimeMillis());
+        return validateRequest(
+            new Request.AnonymousChange(command, Payload.OperatorChange.ANY_REVISION));
+      }
+      case Request.AnonymousChange change -> change.command().validateFor(membership);
+      case Request.ExecuteChange(Payload.OperatorChange change) ->
+          change.validateRequest(membership);
+      default -> {}
+    }
+    return request;
+  }
+
+  private static Request.Control addClientId(Request.AnonymousChange change, ClientId clientId) {
+    return new Request.ExecuteChange(
+        new Payload.OperatorChange(
+            new WriteId(clientId, 1, 0), change.expectedRevision(), change.command()));
+  }
+
+  private ClientId createClientId() {
+    return new ClientId(terms.getHighestKnownCommitIndex(), context.getRandom().nextLong());
+  }
+
+  /**
+   * Executes {@code first}, and then the request that {@code createSecond} returns for its outcome,
+   * if any. They share one timeout, but not their ids: a late reply to one cannot answer the other.
+   */
+  private void submitSteps(
+      Request.Control first,
+      Function<Outcome, Request.@Nullable Control> createSecond,
+      Consumer<Outcome> callback) {
     long arrivalNanos = context.getNowNanos();
-    Consumer<Outcome> executeChange =
+    Consumer<Outcome> submitSecond =
         outcome -> {
-          if (outcome instanceof Outcome.TicketIssued issued) {
-            long delayMillis = (context.getNowNanos() - arrivalNanos) / Timeouts.MILLISECOND;
-            admitRequest(issued.createRequest(change, delayMillis), callback, null, arrivalNanos);
+          Request.Control second = createSecond.apply(outcome);
+          if (second == null) {
+            callback.accept(outcome);
           } else {
-            callback.accept(outcome);
+            admitRequest(second, callback, null, arrivalNanos);
           }
         };
-    requestTicket(
-        new Request.PrepareChange(change), executeChange, arrivalNanos, hostDelayNanos, 1);
-  }
-
-  /**
-   * Gets a ticket that is dated {@code hostDelayNanos} before {@code arrivalNanos}. A slow attempt
-   * may have been delayed before or after the leader read its clock, so it is repeated.
-   */
-  private void requestTicket(
-      Request.PrepareChange request,
-      Consumer<Outcome> callback,
-      long arrivalNanos,
-      long hostDelayNanos,
-      int attempt) {
-    long attemptNanos = context.getNowNanos();
-    Consumer<Outcome> dateTicket =
-        outcome -> {
-          if (!(outcome instanceof Outcome.TicketIssued issued)
-              || !context.isProtocolEnabled(3)
-              || DisasterRecovery.isRecovery(request)) {
-            callback.accept(outcome);
-            return;
-          }
-          long roundTripNanos = estimateRoundTripToLeader();
-          long expectedNanos = roundTripNanos + estimateTermConfirmationNanos();
-          if (context.getNowNanos() - attemptNanos > expectedNanos + MAX_TICKET_JITTER_NANOS
-              && attempt < MAX_TICKET_ATTEMPT_COUNT) {
-            requestTicket(request, callback, arrivalNanos, hostDelayNanos, attempt + 1);
-            return;
-          }
-          long receivedNanos = arrivalNanos - hostDelayNanos;
-          long delayMillis =
-              (attemptNanos - receivedNanos) / Timeouts.MILLISECOND
-                  + estimateTransitMillis(issued.sentNanos(), attemptNanos, roundTripNanos);
-          // The rest of a long round trip may lie on either side of the ticket's time. It is
-          // omitted
-          // from the age, so that it counts like a caller's wait.
-          long unattributedMillis =
-              Math.max(
-                  0,
-                  Math.min(roundTripNanos, context.getNowNanos() - attemptNanos)
-                          / Timeouts.MILLISECOND
-                      - 2 * Ticket.MAX_TRANSIT_MILLIS);
-          int ageMillis =
-              Math.clamp(
-                  (context.getNowNanos() - receivedNanos) / Timeouts.MILLISECOND
-                      - unattributedMillis,
-                  0,
-                  Integer.MAX_VALUE);
-          callback.accept(
-              new Outcome.TicketIssued(issued.ticket().subtractMillis(delayMillis), ageMillis));
-        };
-    admitRequest(request, dateTicket, null, arrivalNanos);
-  }
-
-  /**
-   * Returns the time from {@code attemptNanos} to the request's arrival at the leader: half of
-   * {@code roundTripNanos}, plus the request's delay relative to the heartbeats, which {@code
-   * sentNanos} gives. Only the former can be too high, and the leader's deferral of an
-   * acknowledgement covers it.
-   */
-  private long estimateTransitMillis(
-      @Nullable Long sentNanos, long attemptNanos, long roundTripNanos) {
-    long transitMillis =
-        Math.min(roundTripNanos / 2 / Timeouts.MILLISECOND, Ticket.MAX_TRANSIT_MILLIS);
-    if (sentNanos == null) {
-      return transitMillis;
-    }
-    // The limit bounds the effect of a clock step on sentNanos.
-    long maxExcessNanos = Math.max(0, context.getNowNanos() - attemptNanos - roundTripNanos);
-    long excessMillis =
-        Math.clamp(sentNanos - attemptNanos, 0, maxExcessNanos) / Timeouts.MILLISECOND;
-    return transitMillis + excessMillis;
-  }
-
-  /** Returns the leader's round trip to the nearest quorum that can confirm its term. */
-  private long estimateTermConfirmationNanos() {
-    int leader = terms.getLeader();
-    if (leader == Membership.NO_REPLICA) {
-      return 0;
-    }
-    Message.Heartbeat heartbeat = peers.getLastHeartbeat(leader);
-    int[] roundTripsMicros =
-        heartbeat == null ? peers.getAllRoundTripsMicros() : heartbeat.roundTripMicros();
-    return estimateAddedDelayNanos(leader, roundTripsMicros)
-        + 1000L
-            * Arrays.stream(roundTripsMicros)
-                .filter(micros -> micros >= 0)
-                .sorted()
-                .limit(context.getMembership().getTermConfirmationQuorum())
-                .max()
-                .orElse(0);
-  }
-
-  /**
-   * Returns by how much the proxy's round trip to {@code leader} exceeds that in {@code
-   * roundTripsMicros}, which are outdated if this replica does not reach the leader.
-   */
-  private long estimateAddedDelayNanos(int leader, int[] roundTripsMicros) {
-    int proxy = router.getProxy();
-    if (proxy == Membership.NO_REPLICA || peers.isConnected(leader)) {
-      return 0;
-    }
-    Message.Heartbeat heartbeat = peers.getLastHeartbeat(proxy);
-    return heartbeat == null
-        ? 0
-        : 1000L * Math.max(0, heartbeat.roundTripMicros()[leader] - roundTripsMicros[proxy]);
-  }
-
-  /** Returns the round trip in nanoseconds, through the proxy if there is one. */
-  private long estimateRoundTripToLeader() {
-    int executor = router.getRoute().executor();
-    int leader = terms.getLeader();
-    if (executor == Membership.NO_REPLICA) {
-      return 0;
-    }
-    long micros = Math.max(0, peers.getRoundTripMicros(executor));
-    if (leader != Membership.NO_REPLICA) {
-      Message.Heartbeat proxy = peers.getLastHeartbeat(executor);
-      micros +=
-          Math.max(
-              0,
-              proxy == null ? peers.getRoundTripMicros(leader) : proxy.roundTripMicros()[leader]);
-    }
-    return micros * 1000;
+    admitRequest(first, submitSecond, null, arrivalNanos);
   }
 
   private void admitRequest(
@@ -367,13 +273,7 @@ public final class ControlRequests {
     if (executor == context.getSelf()) {
       executeLocally(pending);
     } else if (executor != Membership.NO_REPLICA) {
-      long ageNanos = context.getNowNanos() - pending.arrivalNanos;
-      // From protocol 3 on, an announcement's delay counts from the time of its ticket.
-      Request.Control request =
-          context.isProtocolEnabled(3)
-              ? pending.request
-              : router.adjustDelay(pending.request, ageNanos, executor);
-      context.sendMessage(executor, new Message.ProxyRequest(pending.id, request));
+      context.sendMessage(executor, new Message.ProxyRequest(pending.id, pending.request));
     }
   }
 
@@ -401,16 +301,18 @@ public final class ControlRequests {
     switch (pending.request) {
       case Request.IssueClientId _ -> {
         if (pending.origin == null ? router.isServing() : router.canActAsProxy()) {
-          var clientId =
-              new ClientId(terms.getHighestKnownCommitIndex(), context.getRandom().nextLong());
-          completeRequest(pending, new Outcome.ClientIdIssued(clientId));
+          completeRequest(pending, new Outcome.ClientIdIssued(createClientId()));
         }
       }
-      case Request.TimestampedControl _, Request.ReportSettings _ ->
+      case Request.ExecuteChange(Payload.OperatorChange change) ->
+          administrator.submitChange(change);
+      case Request.ReadPolicy _ ->
+          administrator.readPolicy(outcome -> completeRequest(pending, outcome));
+      case Request.ExplainPlan _ ->
+          administrator.explainPlan(outcome -> completeRequest(pending, outcome));
+      case Request.Change _, Request.AnonymousChange _ ->
           throw new IllegalStateException(
-              "a request that never waits is pending: " + pending.request);
-      case Request.Administration request when !DisasterRecovery.isRecovery(request) ->
-          administrator.executeRequest(request, outcome -> completeRequest(pending, outcome));
+              "a change without a client id is pending: " + pending.request);
       case Request.Administration request -> {
         Outcome outcome = disasterRecovery.executeRequest(request);
         if (outcome != null) {

@@ -5,12 +5,10 @@ import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.leader.LeaderRole;
-import io.sunlog.core.log.Ticket;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.Observation;
@@ -219,24 +217,6 @@ public final class Router {
                 .isConnected(
                     executor,
                     heartbeat -> heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE));
-  }
-
-  /**
-   * Returns {@code request} as it is sent before protocol 3: without a caller's wait, and with an
-   * announcement's delay less its age on arrival at {@code executor}.
-   */
-  Request.Control adjustDelay(Request.Control request, long ageNanos, int executor) {
-    if (!(request instanceof Request.ExecuteChange(Request.Change change, Ticket ticket, _))) {
-      return request;
-    }
-    if (!(change instanceof Request.AnnounceSale sale) || !sale.hasValidDelay()) {
-      return new Request.ExecuteChange(change, ticket);
-    }
-    long transitNanos = local.peers().getLongestRoundTripNanos(ReplicaSets.of(executor)) / 2;
-    long elapsedMillis = (ageNanos + transitNanos) / Timeouts.MILLISECOND;
-    return new Request.ExecuteChange(
-        new Request.AnnounceSale(sale.replica(), Math.max(0, sale.delayMillis() - elapsedMillis)),
-        ticket);
   }
 
   void advanceTime() {

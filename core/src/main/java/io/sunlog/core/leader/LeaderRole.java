@@ -221,13 +221,16 @@ public final class LeaderRole {
         Objects.requireNonNull(getActiveLeadership()).getReplicator(), target);
   }
 
-  /** Hands off to {@code target} for an operator. */
-  void moveLeader(int target) {
-    tuner.recordManualMove(target);
-    handOff(
-        Objects.requireNonNull(getActiveLeadership()).getReplicator(),
-        target,
-        "an operator asked for it");
+  /** Hands off to {@code target} for an operator, unless it or a grant prevents that now. */
+  void moveLeaderIfPossible(int target) {
+    Leadership active = Objects.requireNonNull(getActiveLeadership());
+    if (target != context.getSelf()
+        && findMoveRefusalReason(target) == null
+        && !active.getGrantor().delaysHandoff()) {
+      tuner.recordManualMove(target);
+      handOff(active.getReplicator(), target, "an operator asked for it");
+      context.requestFlushBy(context.getNowNanos());
+    }
   }
 
   /** Ends the leadership, if any, of a replica that has become a learner again. */
@@ -270,7 +273,9 @@ public final class LeaderRole {
     Leadership active = getActiveLeadership();
     if (active != null) {
       terms.recordLeaderMessage();
-      active.getQuorumChanger().appendNextStep();
+      if (active.isPolicyCurrent()) {
+        active.getQuorumChanger().appendNextStep();
+      }
       active.proposeDueCommands(proposals.getIncoming());
       proposals.appendProposals(active);
     }
@@ -324,7 +329,8 @@ public final class LeaderRole {
     } else if (!handOffIfSlow(replicator, isEligible) && replicator.isEstablished()) {
       active.appendDueEntries();
       active.getGrantor().advanceTime();
-      if (!local.drain().isStarted() || !handOffForDrain(active, isEligible)) {
+      if ((!local.drain().isStarted() || !handOffForDrain(active, isEligible))
+          && active.isPolicyCurrent()) {
         followPlan(active, isEligible);
       }
     }

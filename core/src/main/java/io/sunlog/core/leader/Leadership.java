@@ -72,7 +72,7 @@ final class Leadership {
     this.log = local.log();
     this.applier = applier;
     this.replicator = replicator;
-    quorumChanger = new QuorumChanger(context, log, replicator, applier::getPolicy);
+    quorumChanger = new QuorumChanger(context, log, replicator, applier);
     grantor = new Grantor(context, local, applier, replicator, holder);
     appendedBatches = new AppendedBatches(context.getReplicaCount());
     executionWindow = new ExecutionWindow(context, local, applier);
@@ -110,9 +110,16 @@ final class Leadership {
     return health;
   }
 
+  /** Returns whether the applied policy has the changes that earlier leaders have logged. */
+  boolean isPolicyCurrent() {
+    return applier.getAppliedIndex() >= replicator.getTakeoverIndex();
+  }
+
   long appendEntry(Payload payload) {
     checkInvariant(replicator.isLeading(), "an entry follows the leader's handoff entry");
-    return log.appendNew(replicator.getTerm(), payload);
+    long index = log.appendNew(replicator.getTerm(), payload);
+    quorumChanger.observeEntry(index, payload);
+    return index;
   }
 
   /**

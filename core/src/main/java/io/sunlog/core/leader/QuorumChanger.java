@@ -2,16 +2,19 @@ package io.sunlog.core.leader;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.apply.Applier;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.state.ReplicatedLog;
-import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a leader's quorum sizes toward a target, one safe configuration entry at a time. */
@@ -19,18 +22,40 @@ public final class QuorumChanger {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private final Replicator replicator;
-  private final Supplier<TuningPolicy> policy;
+  private final Applier applier;
   private @Nullable QuorumConfiguration target;
 
+  /** The index of the last entry that asks for a minimum above the {@code w} of its time. */
+  private long raisingIndex;
+
   public QuorumChanger(
-      ReplicaContext context,
-      ReplicatedLog log,
-      Replicator replicator,
-      Supplier<TuningPolicy> policy) {
+      ReplicaContext context, ReplicatedLog log, Replicator replicator, Applier applier) {
     this.context = context;
     this.log = log;
     this.replicator = replicator;
-    this.policy = policy;
+    this.applier = applier;
+    long index = applier.getAppliedIndex();
+    while (index < log.getLastIndex()) {
+      LogEntry entry = log.getEntry(index + 1);
+      index = entry.getLastIndex();
+      if (!entry.hasCommands()) {
+        observeEntry(index, entry.decodePayload());
+      }
+    }
+  }
+
+  /** Observes a protocol entry that has yet to be applied. */
+  void observeEntry(long index, Payload payload) {
+    Map<Setting, Integer> values =
+        switch (payload) {
+          case Payload.InitialSettings initial -> initial.values();
+          case Payload.OperatorChange(_, _, OperatorCommand.SetPolicy policy, _) -> policy.values();
+          default -> Map.of();
+        };
+    if (values.getOrDefault(Setting.MIN_REPLICATION_QUORUM, 0)
+        > log.getQuorums().replicationQuorum()) {
+      raisingIndex = index;
+    }
   }
 
   /**
@@ -51,13 +76,17 @@ public final class QuorumChanger {
             size > caughtUpCount ? Math.min(size, presentSize) : size);
   }
 
-  /** Returns whether {@code w} has reached the policy's {@code min_replication_quorum}. */
+  /**
+   * Returns whether {@code w} has reached {@code min_replication_quorum}, and no entry that another
+   * replica may have acknowledged is about to raise that.
+   */
   boolean isMinimumInForce() {
-    return log.getQuorums().replicationQuorum() >= getMinimumSize();
+    return applier.getAppliedIndex() >= raisingIndex
+        && log.getQuorums().replicationQuorum() >= getMinimumSize();
   }
 
   private int getMinimumSize() {
-    return policy.get().getLowestReplicationQuorum(context.getMembership());
+    return applier.getPolicy().getLowestReplicationQuorum(context.getMembership());
   }
 
   /** Appends the next step once the last one, and an entry of this leader, are committed. */

@@ -4,7 +4,7 @@ package io.sunlog.core.log;
  * One committed index with what applying it did, as readers of the change feed see it.
  *
  * @param result the state machine's result if {@code disposition} is {@code EXECUTED} or {@code
- *     DUPLICATE}, and empty otherwise
+ *     DUPLICATE}, a {@link ChangeResult} for an operator's change, and empty otherwise
  */
 public record AppliedEntry(LogEntry entry, Disposition disposition, byte[] result) {
   /** How the entry was applied. */

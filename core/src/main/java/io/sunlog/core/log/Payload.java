@@ -1,11 +1,12 @@
 package io.sunlog.core.log;
 
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.support.Versions;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a log entry says. */
@@ -41,92 +42,68 @@ public sealed interface Payload {
   /** The first entry of a {@code leader} that all replicas elected; makes all of them voters. */
   record RejoinAll(int leader, List<Long> bootIds) implements Payload {}
 
+  /** The first values of the cluster-wide settings that the log does not have yet. */
+  record InitialSettings(Map<TuningPolicy.Setting, Integer> values) implements Payload {}
+
   /**
-   * An operator's change to the {@link TuningPolicy}. It holds on replicas whose configuration file
-   * gives {@code configuredValue} for the setting, so a later edit of the file takes precedence.
+   * An operator's change. It is validated when it is applied, and its session executes it at most
+   * once.
    *
-   * @param ticket null in an entry of data directory version 1, in one that records an edit of the
-   *     files, and in a snapshot's policy
-   * @param otherConfiguredValues the values in the other files during a rolling edit, on which it
-   *     also holds; empty before protocol 3
+   * @param expectedRevision {@link #ANY_REVISION}, or the revision after which no change may have
+   *     run that this one could undo
+   * @param objection empty, or why the appending leader found the change impossible. Sessions
+   *     compare neither this nor {@code expectedRevision}
    */
-  record PolicyChange(
-      TuningPolicy.Setting setting,
-      int value,
-      int configuredValue,
-      @Nullable Ticket ticket,
-      List<Integer> otherConfiguredValues,
-      @Nullable UnreadFiles unreadFiles)
+  record OperatorChange(
+      WriteId id, long expectedRevision, OperatorCommand command, String objection)
       implements Payload {
-    public PolicyChange(
-        TuningPolicy.Setting setting, int value, int configuredValue, @Nullable Ticket ticket) {
-      this(setting, value, configuredValue, ticket, List.of(), null);
+    public static final long ANY_REVISION = -1;
+
+    public OperatorChange(WriteId id, long expectedRevision, OperatorCommand command) {
+      this(id, expectedRevision, command, "");
     }
 
-    /** Returns a change that holds on the files with one of {@code configuredValues}. */
-    public static PolicyChange create(
-        TuningPolicy.Setting setting,
-        int value,
-        List<Integer> configuredValues,
-        @Nullable Ticket ticket) {
-      return new PolicyChange(
-          setting,
-          value,
-          configuredValues.getFirst(),
-          ticket,
-          List.copyOf(configuredValues.subList(1, configuredValues.size())),
-          null);
-    }
-
-    public PolicyChange withUnreadFiles(@Nullable UnreadFiles files) {
-      return new PolicyChange(
-          setting, value, configuredValue, ticket, otherConfiguredValues, files);
-    }
-
-    public List<Integer> listConfiguredValues() {
-      return Stream.concat(Stream.of(configuredValue), otherConfiguredValues.stream()).toList();
-    }
-  }
-
-  /**
-   * The set of {@code replicas} whose configuration files the leader could not read for a {@link
-   * PolicyChange}. The change is extended to a value that such a file had at the ticket time {@code
-   * timeMillis}.
-   */
-  record UnreadFiles(int replicas, long timeMillis) {
-    /** Returns null if {@code replicas} is empty. */
-    public static @Nullable UnreadFiles createIfNotEmpty(int replicas, long timeMillis) {
-      return replicas == 0 ? null : new UnreadFiles(replicas, timeMillis);
-    }
-  }
-
-  /**
-   * Records an operator's request other than a change of the policy. {@code replica} is the target
-   * of a move, or the first replica of a sale's region.
-   *
-   * @param openingMillis the cluster time at which an announced sale opens; null for other kinds,
-   *     and before protocol 3
-   */
-  record OperatorAction(Kind kind, int replica, Ticket ticket, @Nullable Long openingMillis)
-      implements Payload {
-    public OperatorAction {
-      if (openingMillis != null && kind != Kind.ANNOUNCE_SALE) {
-        throw new IllegalArgumentException("openingMillis must be null for " + kind);
+    /** Throws {@link IllegalArgumentException} unless a client may submit this change. */
+    public void validateRequest(Membership membership) {
+      if (id.clientId().issueIndex() < 0
+          || id.sequence() < 1
+          || id.sequence() > Long.MAX_VALUE / 2
+          || id.firstUnansweredSequence() < 0
+          || !objection.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s is out of range, or objection '%s' is not empty".formatted(id, objection));
       }
+      command.validateFor(membership);
     }
 
-    public OperatorAction(Kind kind, int replica, Ticket ticket) {
-      this(kind, replica, ticket, null);
+    public OperatorChange withObjection(String text) {
+      return new OperatorChange(id, expectedRevision, command, text);
     }
+  }
 
+  /**
+   * A pin of protocols 1 to 3. Until {@link InitialSettings}, it holds on the replicas whose
+   * configuration files have one of {@code configuredValues}.
+   */
+  record PolicyChange(TuningPolicy.Setting setting, int value, List<Integer> configuredValues)
+      implements Payload {}
+
+  /**
+   * An operator's request of protocols 2 and 3, other than a pin. {@code replica} is the target of
+   * a move, or the first replica of a sale's region.
+   *
+   * @param openingMillis the time at which an announced sale opens; null for other kinds, and in
+   *     protocol 2
+   */
+  record OperatorAction(Kind kind, int replica, @Nullable Long openingMillis) implements Payload {
     /** The ordinals are stored. */
     public enum Kind {
       MOVE_LEADER,
       ANNOUNCE_SALE,
       CANCEL_ANNOUNCEMENTS,
-      /** A move whose target already leads. */
+      /** A move whose target already led. */
       KEEP_LEADER,
-      /** A request that became invalid after its ticket was issued. It names the leader. */
+      /** A request without an effect. It names the leader. */
       REFUSE_REQUEST
     }
   }

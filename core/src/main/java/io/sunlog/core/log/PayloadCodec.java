@@ -1,15 +1,16 @@
 package io.sunlog.core.log;
 
 import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.tuning.TuningPolicy;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
-/** Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes. */
+/**
+ * Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes.
+ * {@link LegacyPayloadDecoder} has the kinds 8, 12 and 25 to 27.
+ */
 final class PayloadCodec {
   static final byte CLIENT_COMMAND = 1;
   static final byte SCHEDULED_COMMAND = 2;
@@ -18,25 +19,19 @@ final class PayloadCodec {
   private static final byte HANDOFF = 5;
   private static final byte REJOIN = 6;
   private static final byte REJOIN_ALL = 7;
-  static final byte POLICY_CHANGE = 8;
   private static final byte GRANT_SCOPES = 9;
   private static final byte REVOKE_GRANT = 10;
   private static final byte ACTIVATE_GRANT = 11;
   private static final byte MEMORY_BUDGET = 20;
   private static final byte CLUSTER_VERSION = 21;
-  static final byte OPERATOR_ACTION = 12;
-  private static final byte ANNOUNCEMENT = 25;
-  private static final byte POLICY_CHANGE_DURING_EDIT = 26;
-  private static final byte POLICY_CHANGE_WITH_UNREAD_FILES = 27;
+  private static final byte INITIAL_SETTINGS = 30;
+  private static final byte OPERATOR_CHANGE = 31;
   static final byte RECOVERY = 13;
   private static final byte RETENTION = 40;
 
   /** Precedes a {@link CommandBatch}, which is not a payload. */
   static final byte COMMAND_BATCH = 14;
 
-  private static final int TICKET_BYTES = 3 * Long.BYTES;
-  private static final List<Payload.OperatorAction.Kind> ACTION_KINDS =
-      List.of(Payload.OperatorAction.Kind.values());
   private static final int CLIENT_HEADER_BYTES = 4 * Long.BYTES;
 
   private PayloadCodec() {}
@@ -53,27 +48,18 @@ final class PayloadCodec {
           case Payload.Configuration _ -> 2;
           case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
           case Payload.RejoinAll all -> 1 + Long.BYTES * all.bootIds().size();
-          case Payload.PolicyChange change ->
-              1
-                  + 2 * Integer.BYTES
-                  + (change.ticket() == null ? 0 : getEncodedSize(change.ticket()))
-                  + (change.unreadFiles() == null ? 0 : Integer.BYTES + Long.BYTES)
-                  + (change.unreadFiles() == null && change.otherConfiguredValues().isEmpty()
-                      ? 0
-                      : 1)
-                  + Integer.BYTES * change.otherConfiguredValues().size();
-          case Payload.OperatorAction action ->
-              1
-                  + getEncodedSize(action.ticket())
-                  + (action.openingMillis() == null ? 1 : Long.BYTES);
+          case Payload.InitialSettings initial ->
+              OperatorCodec.encodeSettings(initial.values()).length;
+          case Payload.OperatorChange change -> OperatorCodec.encodeChange(change).length;
+          case Payload.PolicyChange _, Payload.OperatorAction _ -> throw createLegacyError(payload);
           case Payload.Recovery recovery -> (recovery.movedCount() == 0 ? 1 : 2) * Long.BYTES;
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
   }
 
-  private static int getEncodedSize(Ticket ticket) {
-    return TICKET_BYTES + (ticket.uncertaintyMillis() == 0 ? 0 : Integer.BYTES);
+  private static IllegalArgumentException createLegacyError(Payload payload) {
+    return new IllegalArgumentException("only earlier releases write " + payload);
   }
 
   static void encodePayload(Payload payload, ByteBuffer output) {
@@ -101,34 +87,11 @@ final class PayloadCodec {
         output.put(REJOIN_ALL).put((byte) leader);
         bootIds.forEach(output::putLong);
       }
-      case Payload.PolicyChange change -> {
-        if (change.unreadFiles() instanceof Payload.UnreadFiles(int replicas, long timeMillis)) {
-          output.put(POLICY_CHANGE_WITH_UNREAD_FILES).putInt(replicas).putLong(timeMillis);
-          writeConfiguredValues(change.otherConfiguredValues(), output);
-        } else if (change.otherConfiguredValues().isEmpty()) {
-          output.put(POLICY_CHANGE);
-        } else {
-          output.put(POLICY_CHANGE_DURING_EDIT);
-          writeConfiguredValues(change.otherConfiguredValues(), output);
-        }
-        output
-            .put(change.setting().getCode())
-            .putInt(change.value())
-            .putInt(change.configuredValue());
-        if (change.ticket() != null) {
-          writeTicket(change.ticket(), output);
-        }
-      }
-      case Payload.OperatorAction action -> {
-        Long openingMillis = action.openingMillis();
-        if (openingMillis == null) {
-          output.put(OPERATOR_ACTION).put((byte) ACTION_KINDS.indexOf(action.kind()));
-        } else {
-          output.put(ANNOUNCEMENT).putLong(openingMillis);
-        }
-        output.put((byte) action.replica());
-        writeTicket(action.ticket(), output);
-      }
+      case Payload.InitialSettings initial ->
+          output.put(INITIAL_SETTINGS).put(OperatorCodec.encodeSettings(initial.values()));
+      case Payload.OperatorChange change ->
+          output.put(OPERATOR_CHANGE).put(OperatorCodec.encodeChange(change));
+      case Payload.PolicyChange _, Payload.OperatorAction _ -> throw createLegacyError(payload);
       case Payload.Recovery(long lastKeptIndex, long movedCount) -> {
         output.put(RECOVERY).putLong(lastKeptIndex);
         if (movedCount != 0) {
@@ -186,22 +149,9 @@ final class PayloadCodec {
       case HANDOFF -> new Payload.Handoff(input.get(), input.getLong());
       case REJOIN -> new Payload.Rejoin(input.get(), input.getLong());
       case REJOIN_ALL -> new Payload.RejoinAll(input.get(), readRemainingLongs(input));
-      case POLICY_CHANGE -> readPolicyChange(List.of(), input);
-      case POLICY_CHANGE_DURING_EDIT -> readPolicyChange(readConfiguredValues(input, 1), input);
-      case POLICY_CHANGE_WITH_UNREAD_FILES -> {
-        var unreadFiles = new Payload.UnreadFiles(input.getInt(), input.getLong());
-        yield readPolicyChange(readConfiguredValues(input, 0), input).withUnreadFiles(unreadFiles);
-      }
-      case OPERATOR_ACTION ->
-          new Payload.OperatorAction(readActionKind(input), input.get(), readTicket(input));
-      case ANNOUNCEMENT -> {
-        long openingMillis = input.getLong();
-        yield new Payload.OperatorAction(
-            Payload.OperatorAction.Kind.ANNOUNCE_SALE,
-            input.get(),
-            readTicket(input),
-            openingMillis);
-      }
+      case INITIAL_SETTINGS ->
+          new Payload.InitialSettings(OperatorCodec.decodeSettings(readRemainingBytes(input)));
+      case OPERATOR_CHANGE -> OperatorCodec.decodeChange(readRemainingBytes(input));
       case RECOVERY ->
           new Payload.Recovery(input.getLong(), input.hasRemaining() ? input.getLong() : 0);
       case GRANT_SCOPES ->
@@ -214,61 +164,8 @@ final class PayloadCodec {
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
       case MEMORY_BUDGET -> new Payload.MemoryBudget(input.get(), input.getLong(), input.getLong());
       case CLUSTER_VERSION -> new Payload.ClusterVersion(input.getInt(), input.getInt());
-      default -> throw new IllegalArgumentException("unknown entry kind " + kind);
+      default -> LegacyPayloadDecoder.readPayload(kind, input);
     };
-  }
-
-  private static Payload.PolicyChange readPolicyChange(
-      List<Integer> otherConfiguredValues, ByteBuffer input) {
-    return new Payload.PolicyChange(
-        TuningPolicy.Setting.fromCode(input.get()),
-        input.getInt(),
-        input.getInt(),
-        input.hasRemaining() ? readTicket(input) : null,
-        otherConfiguredValues,
-        null);
-  }
-
-  private static void writeConfiguredValues(List<Integer> values, ByteBuffer output) {
-    output.put((byte) values.size());
-    values.forEach(output::putInt);
-  }
-
-  private static List<Integer> readConfiguredValues(ByteBuffer input, int minCount) {
-    int count = input.get();
-    if (count < minCount) {
-      throw new IllegalArgumentException("otherConfiguredValues cannot have size " + count);
-    }
-    return Stream.generate(input::getInt).limit(count).toList();
-  }
-
-  private static void writeTicket(Ticket ticket, ByteBuffer output) {
-    output.putLong(ticket.term()).putLong(ticket.logTimeMillis()).putLong(ticket.randomBits());
-    if (ticket.uncertaintyMillis() != 0) {
-      output.putInt(ticket.uncertaintyMillis());
-    }
-  }
-
-  /** A ticket is the last field of its payload. */
-  private static Ticket readTicket(ByteBuffer input) {
-    Ticket ticket = new Ticket(input.getLong(), input.getLong(), input.getLong());
-    if (!input.hasRemaining()) {
-      return ticket;
-    }
-    int uncertaintyMillis = input.getInt();
-    if (uncertaintyMillis <= 0) {
-      throw new IllegalArgumentException(
-          "uncertaintyMillis must be positive, not " + uncertaintyMillis);
-    }
-    return ticket.withUncertainty(uncertaintyMillis);
-  }
-
-  private static Payload.OperatorAction.Kind readActionKind(ByteBuffer input) {
-    byte code = input.get();
-    if (code < 0 || code >= ACTION_KINDS.size()) {
-      throw new IllegalArgumentException("unknown operator action " + code);
-    }
-    return ACTION_KINDS.get(code);
   }
 
   private static byte[] readRemainingBytes(ByteBuffer input) {

@@ -16,9 +16,7 @@ import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
-import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A message between replicas. The transport adds the sender's index and boot id. */
@@ -30,10 +28,10 @@ public sealed interface Message {
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
       case TransferReport _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
-      case ContinuityCheck _, HostReport _ -> Lane.CONTROL;
+      case ContinuityCheck _ -> Lane.CONTROL;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
       case LinkProbePadding _ -> Lane.BULK;
-      case SettingsQuery _, SettingsReply _ -> Lane.CONTROL;
+
       default -> Lane.DATA;
     };
   }
@@ -294,22 +292,6 @@ public sealed interface Message {
   /** Carries the result of {@link Controller#exportState} to possible successors. */
   record ControllerState(long term, byte[] state) implements Message {}
 
-  /**
-   * Every replica's report of its clock and its configuration file. Needs protocol 3.
-   *
-   * @param timeMillis the sender's time at {@code bootNanos}, on the clock of {@link
-   *     Heartbeat#sentNanos}
-   * @param established whether that is the cluster time, and not the sender's wall clock
-   * @param reloadedSettings the present settings of the file; null if the sender has read no edit
-   */
-  record HostReport(
-      long bootNanos,
-      long timeMillis,
-      boolean established,
-      TuningPolicy configuredPolicy,
-      Request.@Nullable ReportSettings reloadedSettings)
-      implements Message {}
-
   /** A message of a leader's measurement of the bandwidth of a follower. */
   sealed interface LinkProbeMessage extends Message {}
 
@@ -327,26 +309,6 @@ public sealed interface Message {
 
   /** Tells a follower that it has failed a probe which another has passed, and should not lead. */
   record LinkProbeFailure() implements LinkProbeMessage {}
-
-  /** Asks the receiver to read its configuration file again. Needs protocol 3. */
-  record SettingsQuery(long round) implements Message {}
-
-  /**
-   * Has the {@code settings} of the sender's file after a {@link SettingsQuery}.
-   *
-   * @param agesMillis for each setting, a lower bound on the time for which the file has had its
-   *     value; empty if the sender has read no file
-   * @param initialSettings the settings with which the sender has started
-   * @param initialAgesMillis for each of those, a lower bound on the time since the file got it
-   */
-  record SettingsReply(
-      long leaderBootId,
-      long round,
-      Request.ReportSettings settings,
-      Map<TuningPolicy.Setting, Long> agesMillis,
-      Request.ReportSettings initialSettings,
-      Map<TuningPolicy.Setting, Long> initialAgesMillis)
-      implements Message {}
 
   /** Carries a gateway's demand to the leader's controller. */
   record DemandReport(ScopeDemand demand) implements Message {}

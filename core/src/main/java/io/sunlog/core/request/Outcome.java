@@ -1,9 +1,9 @@
 package io.sunlog.core.request;
 
 import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Ticket;
 import io.sunlog.core.tuning.ReadStrategy;
-import org.jspecify.annotations.Nullable;
+import io.sunlog.core.tuning.TuningPolicy;
+import java.util.Map;
 
 /** The answer to a {@link Request}. Any request may get {@link Unknown} or {@link Refused}. */
 public sealed interface Outcome {
@@ -26,39 +26,20 @@ public sealed interface Outcome {
 
   record ClientIdIssued(ClientId clientId) implements Outcome {}
 
+  /** A recovery may be confirmed with {@code token}. */
+  record TokenIssued(RecoveryToken token) implements Outcome {}
+
+  /** The cluster-wide {@code settings}, and the number of operators' changes so far. */
+  record PolicyRead(long revision, Map<TuningPolicy.Setting, Integer> settings)
+      implements Outcome {}
+
   /**
-   * A change has its ticket.
+   * The change was decided at {@code index}, and has no effect.
    *
-   * @param ageMillis the time since the request reached its gateway, if {@code ticket} is dated at
-   *     that arrival, or else {@link #NO_AGE}. It omits the part of the round trip to the leader
-   *     that exceeds twice {@link Ticket#MAX_TRANSIT_MILLIS}, and is not sent to peers
-   * @param sentNanos when an undelayed request would have had to leave this replica to reach the
-   *     leader at the time of {@code ticket}, on this replica's boot clock. Null if that is
-   *     unknown, as it is for a peer's ticket before protocol 3
+   * @param revision that of a conflicting change after the expected revision, or else the present
+   *     one, which is below the expected one
    */
-  record TicketIssued(Ticket ticket, int ageMillis, @Nullable Long sentNanos) implements Outcome {
-    public static final int NO_AGE = -1;
-
-    public TicketIssued(Ticket ticket) {
-      this(ticket, NO_AGE);
-    }
-
-    public TicketIssued(Ticket ticket, int ageMillis) {
-      this(ticket, ageMillis, null);
-    }
-
-    /** Returns the second step of a sender that waited {@code waitMillis} for this outcome. */
-    public Request.ExecuteChange createRequest(Request.Change change, long waitMillis) {
-      if (ageMillis == NO_AGE) {
-        return new Request.ExecuteChange(change, ticket.subtractDelay(waitMillis));
-      }
-      long excessMillis = waitMillis - ageMillis;
-      return new Request.ExecuteChange(
-          change,
-          ticket.subtractMillis(excessMillis),
-          excessMillis > 0 ? new Request.CallerWait(waitMillis, excessMillis) : null);
-    }
-  }
+  record RevisionMismatch(long index, long revision) implements Outcome {}
 
   /** An administrative request took effect. */
   record Completed(long index, byte[] detail) implements Outcome {}
@@ -76,8 +57,6 @@ public sealed interface Outcome {
   enum Reason {
     TIMEOUT,
     OVERLOADED,
-    NO_LEADER,
-    /** A later change has run, so this one will never run again. */
-    SUPERSEDED
+    NO_LEADER
   }
 }

@@ -62,7 +62,6 @@ public final class Metadata {
   private long diskCounter;
   private LogPosition rejoin = LogPosition.ORIGIN;
   private @Nullable DiskMark startMark;
-  private long wallClockOffsetMillis;
   private long uncomparedIndex;
   private boolean changed;
   private boolean counterChanged;
@@ -126,7 +125,6 @@ public final class Metadata {
     bootstrapConsumed = input.get() != 0;
     ownTail = input.get() != 0;
     lastOrdinaryTerm = input.getLong();
-    wallClockOffsetMillis = input.getLong();
     uncomparedIndex = input.getLong();
     for (int remaining = input.get(); remaining > 0; remaining--) {
       snapshotDigests.add(
@@ -149,19 +147,8 @@ public final class Metadata {
     bootstrapConsumed = legacy.clusterFormed() || !termBoundaries.isEmpty();
     ownTail = legacy.ownTail();
     lastOrdinaryTerm = legacy.lastOrdinaryTerm();
-    wallClockOffsetMillis = legacy.wallClockOffsetMillis();
     uncomparedIndex = legacy.uncomparedIndex();
     snapshotDigests.addAll(legacy.snapshotDigests());
-  }
-
-  /** Returns the saved cluster time minus the wall clock's time, or 0. */
-  public long getWallClockOffsetMillis() {
-    return wallClockOffsetMillis;
-  }
-
-  public void setWallClockOffsetMillis(long offsetMillis) {
-    changed |= offsetMillis != wallClockOffsetMillis;
-    wallClockOffsetMillis = offsetMillis;
   }
 
   public int getReplicaCount() {
@@ -479,7 +466,6 @@ public final class Metadata {
     output.put((byte) (bootstrapConsumed ? 1 : 0));
     output.put((byte) (ownTail ? 1 : 0));
     output.putLong(lastOrdinaryTerm);
-    output.putLong(wallClockOffsetMillis);
     output.putLong(uncomparedIndex);
     output.put((byte) snapshotDigests.size());
     for (EntryDigest entry : snapshotDigests) {

@@ -9,6 +9,9 @@ import java.util.List;
 public interface Controller {
   int MAX_ANNOUNCEMENT_COUNT = 64;
 
+  /** How far ahead a sale can be announced. */
+  long MAX_SALE_DELAY_MILLIS = 30L * 24 * 3600 * 1000;
+
   /** How long before its opening an announced sale gets the leader, at the earliest. */
   long SALE_LEAD_MILLIS = 2000;
 
@@ -50,11 +53,6 @@ public interface Controller {
    */
   default boolean announceSale(String region, long delayNanos, long nowNanos) {
     return false;
-  }
-
-  /** Returns the announced sales that have not ended. */
-  default List<PendingSale> listSales(long nowNanos) {
-    return List.of();
   }
 
   /** Drops the announcements for {@code region}. */

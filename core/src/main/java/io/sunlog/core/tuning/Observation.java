@@ -12,8 +12,6 @@ import java.util.List;
  * @param replicas one element for each replica, by index
  * @param slowReplicas the set of replicas that respond too slowly to lead or to hold a grant
  * @param grants the open grants, oldest first
- * @param divergentReplicas the set of replicas that may cost plans by another policy, and so would
- *     reverse a move that is made for a gain
  */
 public record Observation(
     long nowNanos,
@@ -22,22 +20,9 @@ public record Observation(
     TuningPolicy policy,
     List<ReplicaObservation> replicas,
     int slowReplicas,
-    List<OpenGrant> grants,
-    int divergentReplicas) {
+    List<OpenGrant> grants) {
   /** The round-trip time of a link without two-way contact. */
   public static final int UNREACHABLE = -1;
-
-  /** Creates an observation without {@code divergentReplicas}. */
-  public Observation(
-      long nowNanos,
-      int leader,
-      QuorumConfiguration quorums,
-      TuningPolicy policy,
-      List<ReplicaObservation> replicas,
-      int slowReplicas,
-      List<OpenGrant> grants) {
-    this(nowNanos, leader, quorums, policy, replicas, slowReplicas, grants, 0);
-  }
 
   /**
    * One replica's latest report. It repeats until the replica's next heartbeat arrives.

@@ -2,6 +2,9 @@ package io.sunlog.core.tuning;
 
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ public record TuningPolicy(
     int excludedLeaders) {
   /** The value of a setting that pins nothing. */
   public static final int UNPINNED = 0;
+
+  public static final String PINNED_LEADERS_EXCLUDED =
+      "excluded_leaders cannot include every replica to which leader is pinned";
 
   /** The default. It pins nothing, and no read depends on a clock. */
   public static final TuningPolicy AUTOMATIC =
@@ -63,24 +69,40 @@ public record TuningPolicy(
   /** One component of the policy, whose value is exchanged as an {@code int}. */
   public enum Setting {
     /** 1 to run the controller, 0 to pause it. */
-    CONTROLLER_ENABLED(1),
+    CONTROLLER_ENABLED(1, "controller"),
     /** A set of replicas. */
-    PINNED_LEADERS(2),
-    PINNED_REPLICATION_QUORUM(3),
+    PINNED_LEADERS(2, "leader"),
+    PINNED_REPLICATION_QUORUM(3, "replication_quorum"),
     /** A result of {@link #encodeReadStrategy}. */
-    PINNED_READ_STRATEGY(4),
+    PINNED_READ_STRATEGY(4, "read_strategy"),
     /** A result of {@link LeaseMode#getCode}. */
-    LEASES_ENABLED(5),
+    LEASES_ENABLED(5, "leases"),
     /** 1 or 0. */
-    REGIONAL_LEASES_ENABLED(6),
-    MIN_REPLICATION_QUORUM(7),
+    REGIONAL_LEASES_ENABLED(6, "regional_leases"),
+    MIN_REPLICATION_QUORUM(7, "min_replication_quorum"),
     /** A set of replicas. */
-    EXCLUDED_LEADERS(8);
+    EXCLUDED_LEADERS(8, "excluded_leaders");
+
+    /** The settings that are {@link #isClusterWide}. */
+    public static final List<Setting> CLUSTER_WIDE =
+        Stream.of(values()).filter(Setting::isClusterWide).toList();
 
     private final byte code;
+    private final String key;
 
-    Setting(int code) {
+    Setting(int code, String key) {
       this.code = (byte) code;
+      this.key = key;
+    }
+
+    /** Returns whether the log has this setting. The others describe one machine's clocks. */
+    public boolean isClusterWide() {
+      return this != LEASES_ENABLED && this != REGIONAL_LEASES_ENABLED;
+    }
+
+    /** Returns the key in the configuration file. */
+    public String getKey() {
+      return key;
     }
 
     /** Returns the number that stands for this setting on disk and on the wire. */
@@ -173,6 +195,22 @@ public record TuningPolicy(
         setting == Setting.EXCLUDED_LEADERS ? value : excludedLeaders);
   }
 
+  public TuningPolicy withValues(Map<Setting, Integer> values) {
+    TuningPolicy policy = this;
+    for (Map.Entry<Setting, Integer> entry : values.entrySet()) {
+      policy = policy.withValue(entry.getKey(), entry.getValue());
+    }
+    return policy;
+  }
+
+  /** Returns the keys of the cluster-wide settings in which {@code other} differs. */
+  public List<String> listDifferingKeys(TuningPolicy other) {
+    return Setting.CLUSTER_WIDE.stream()
+        .filter(setting -> getValue(setting) != other.getValue(setting))
+        .map(Setting::getKey)
+        .toList();
+  }
+
   /** Returns the lowest {@code w} that this policy and {@code membership} allow. */
   public int getLowestReplicationQuorum(Membership membership) {
     return Math.max(minReplicationQuorum, membership.getMinReplicationQuorum());
@@ -196,11 +234,11 @@ public record TuningPolicy(
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if no read may use the pinned strategy. */
-  public void validateReadStrategy() {
-    if (pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()) {
-      throw new IllegalArgumentException("read_strategy cannot be lease while leases is false");
-    }
+  /** Returns why no read may use the pinned strategy, or an empty string. */
+  public String describeReadStrategyConflict() {
+    return pinnedReadStrategy == ReadStrategy.LEASE && !leasesEnabled()
+        ? "read_strategy cannot be lease while leases is false"
+        : "";
   }
 
   /** Throws {@link IllegalArgumentException} if all replicas, or all pinned ones, are excluded. */
@@ -208,10 +246,13 @@ public record TuningPolicy(
     if (excludedLeaders == ReplicaSets.ofAll(membership.getReplicaCount())) {
       throw new IllegalArgumentException("excluded_leaders cannot include all replicas");
     }
-    if (pinnedLeaders != UNPINNED && (pinnedLeaders & ~excludedLeaders) == 0) {
-      throw new IllegalArgumentException(
-          "excluded_leaders cannot include every replica to which leader is pinned");
+    if (excludesPinnedLeaders()) {
+      throw new IllegalArgumentException(PINNED_LEADERS_EXCLUDED);
     }
+  }
+
+  public boolean excludesPinnedLeaders() {
+    return pinnedLeaders != UNPINNED && (pinnedLeaders & ~excludedLeaders) == 0;
   }
 
   public boolean excludesLeader(int replica) {

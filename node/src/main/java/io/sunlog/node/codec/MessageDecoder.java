@@ -18,12 +18,10 @@ import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
-import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -85,28 +83,10 @@ final class MessageDecoder {
       case MessageTags.APPEND_REJECTED ->
           new Message.AppendRejected(
               readTerm(), reader.readNonNegativeLong("previousIndex"), readPosition());
-      case MessageTags.HOST_REPORT ->
-          new Message.HostReport(
-              reader.readFixedLong("bootNanos"),
-              reader.readFixedLong("timeMillis"),
-              reader.readBoolean("established"),
-              readPolicy(),
-              reader.readBoolean("hasReloadedSettings")
-                  ? new Request.ReportSettings(RequestCodec.readSettings(reader))
-                  : null);
       case MessageTags.LINK_PROBE_REQUEST -> LinkProbeCodec.readRequest(reader, replicaCount);
       case MessageTags.LINK_PROBE_PADDING -> LinkProbeCodec.readPadding(reader, replicaCount);
       case MessageTags.LINK_PROBE_RECEIPT -> LinkProbeCodec.readReceipt(reader, replicaCount);
       case MessageTags.LINK_PROBE_FAILURE -> new Message.LinkProbeFailure();
-      case MessageTags.SETTINGS_QUERY -> new Message.SettingsQuery(reader.readVarLong("round"));
-      case MessageTags.SETTINGS_REPLY ->
-          new Message.SettingsReply(
-              reader.readFixedLong("leaderBootId"),
-              reader.readVarLong("round"),
-              new Request.ReportSettings(RequestCodec.readSettings(reader)),
-              RequestCodec.readSettingAges(reader),
-              new Request.ReportSettings(RequestCodec.readSettings(reader)),
-              RequestCodec.readSettingAges(reader));
       case MessageTags.CONTROLLER_STATE ->
           new Message.ControllerState(readTerm(), reader.readBytes("state"));
       case MessageTags.PROPOSE ->
@@ -364,7 +344,9 @@ final class MessageDecoder {
         checkRange("scopes.length", grant.scopes().length, 1, Grant.MAX_SCOPE_COUNT);
       }
       case Payload.OperatorAction action -> checkRange("replica", action.replica(), 0, lastReplica);
+      case Payload.OperatorChange change -> RequestCodec.checkChange(change, replicaCount);
       case Payload.Command _,
+          Payload.InitialSettings _,
           Payload.PolicyChange _,
           Payload.Recovery _,
           Payload.Retention _,
@@ -468,21 +450,5 @@ final class MessageDecoder {
 
   private SnapshotDescriptor readSnapshot() {
     return new SnapshotDescriptor(readPosition(), reader.readNonNegativeLong("sizeBytes"));
-  }
-
-  private TuningPolicy readPolicy() {
-    TuningPolicy policy = TuningPolicy.AUTOMATIC;
-    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
-      int value = reader.readSignedInt("configuredPolicy");
-      try {
-        policy = policy.withValue(setting, value);
-      } catch (IllegalArgumentException e) {
-        throw new MalformedMessageException(setting + " cannot be " + value, e);
-      }
-      if (policy.getValue(setting) != value) {
-        throw new MalformedMessageException(setting + " cannot be " + value);
-      }
-    }
-    return policy;
   }
 }

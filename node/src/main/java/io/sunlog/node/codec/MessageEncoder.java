@@ -8,7 +8,6 @@ import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.PeerEvidence;
 import io.sunlog.core.tuning.GatewayLoad;
-import io.sunlog.core.tuning.TuningPolicy;
 
 /** Writes a message as its tag followed by its record components, in declaration order. */
 final class MessageEncoder {
@@ -81,33 +80,7 @@ final class MessageEncoder {
         writer.writeVarLong(rejected.previousIndex());
         writePosition(rejected.hint());
       }
-      case Message.HostReport report -> {
-        writer.writeByte(MessageTags.HOST_REPORT);
-        writer.writeFixedLong(report.bootNanos());
-        writer.writeFixedLong(report.timeMillis());
-        writer.writeBoolean(report.established());
-        for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
-          writer.writeSigned(report.configuredPolicy().getValue(setting));
-        }
-        writer.writeBoolean(report.reloadedSettings() != null);
-        if (report.reloadedSettings() != null) {
-          RequestCodec.writeSettings(report.reloadedSettings().values(), writer);
-        }
-      }
       case Message.LinkProbeMessage probe -> LinkProbeCodec.writeMessage(probe, writer);
-      case Message.SettingsQuery query -> {
-        writer.writeByte(MessageTags.SETTINGS_QUERY);
-        writer.writeVarLong(query.round());
-      }
-      case Message.SettingsReply reply -> {
-        writer.writeByte(MessageTags.SETTINGS_REPLY);
-        writer.writeFixedLong(reply.leaderBootId());
-        writer.writeVarLong(reply.round());
-        RequestCodec.writeSettings(reply.settings().values(), writer);
-        RequestCodec.writeSettingAges(reply.agesMillis(), writer);
-        RequestCodec.writeSettings(reply.initialSettings().values(), writer);
-        RequestCodec.writeSettingAges(reply.initialAgesMillis(), writer);
-      }
       case Message.ControllerState state -> {
         writer.writeByte(MessageTags.CONTROLLER_STATE);
         writer.writeVarLong(state.term());

@@ -37,9 +37,6 @@ final class MessageTags {
   static final int LOG_TAIL_REQUEST = 92;
   static final int LOG_TAIL_CHUNK = 93;
   static final int TRANSFER_REPORT = 96;
-  static final int HOST_REPORT = 110;
-  static final int SETTINGS_QUERY = 112;
-  static final int SETTINGS_REPLY = 113;
   static final int LINK_PROBE_REQUEST = 120;
   static final int LINK_PROBE_PADDING = 121;
   static final int LINK_PROBE_RECEIPT = 122;

@@ -1,5 +1,6 @@
 package io.sunlog.node.codec;
 
+import io.sunlog.core.log.OperatorCodec;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.List;
@@ -14,9 +15,10 @@ final class OutcomeCodec {
   private static final int COMPLETED = 6;
   private static final int REFUSED = 7;
   private static final int UNKNOWN = 8;
-  private static final int TICKET_ISSUED = 12;
+  private static final int TOKEN_ISSUED = 12;
   private static final int NOT_ENABLED = 13;
-  private static final int TICKET_ISSUED_WITH_SEND_TIME = 14;
+  private static final int POLICY_READ = 14;
+  private static final int REVISION_MISMATCH = 15;
 
   private static final List<ReadStrategy> STRATEGIES = List.of(ReadStrategy.values());
   private static final List<Outcome.Reason> REASONS = List.of(Outcome.Reason.values());
@@ -43,13 +45,19 @@ final class OutcomeCodec {
         writer.writeByte(CLIENT_ID_ISSUED);
         RequestCodec.writeClientId(issued.clientId(), writer);
       }
-      case Outcome.TicketIssued issued -> {
-        Long sentNanos = issued.sentNanos();
-        writer.writeByte(sentNanos == null ? TICKET_ISSUED : TICKET_ISSUED_WITH_SEND_TIME);
-        RequestCodec.writeTicket(issued.ticket(), writer);
-        if (sentNanos != null) {
-          writer.writeFixedLong(sentNanos);
-        }
+      case Outcome.TokenIssued issued -> {
+        writer.writeByte(TOKEN_ISSUED);
+        RequestCodec.writeToken(issued.token(), writer);
+      }
+      case Outcome.PolicyRead policy -> {
+        writer.writeByte(POLICY_READ);
+        writer.writeVarLong(policy.revision());
+        writer.writeBytes(OperatorCodec.encodeSettings(policy.settings()));
+      }
+      case Outcome.RevisionMismatch mismatch -> {
+        writer.writeByte(REVISION_MISMATCH);
+        writer.writeVarLong(mismatch.index());
+        writer.writeVarLong(mismatch.revision());
       }
       case Outcome.Completed completed -> {
         writer.writeByte(COMPLETED);
@@ -85,12 +93,14 @@ final class OutcomeCodec {
               reader.readVarLong("logTimeMillis"),
               reader.readBytes("result"));
       case CLIENT_ID_ISSUED -> new Outcome.ClientIdIssued(RequestCodec.readClientId(reader));
-      case TICKET_ISSUED -> new Outcome.TicketIssued(RequestCodec.readTicket(reader));
-      case TICKET_ISSUED_WITH_SEND_TIME ->
-          new Outcome.TicketIssued(
-              RequestCodec.readTicket(reader),
-              Outcome.TicketIssued.NO_AGE,
-              reader.readFixedLong("sentNanos"));
+      case TOKEN_ISSUED -> new Outcome.TokenIssued(RequestCodec.readToken(reader));
+      case POLICY_READ ->
+          new Outcome.PolicyRead(
+              reader.readNonNegativeLong("revision"),
+              RequestCodec.decodeField("settings", reader, OperatorCodec::decodeSettings));
+      case REVISION_MISMATCH ->
+          new Outcome.RevisionMismatch(
+              reader.readNonNegativeLong("index"), reader.readNonNegativeLong("revision"));
       case COMPLETED ->
           new Outcome.Completed(reader.readNonNegativeLong("index"), reader.readBytes("detail"));
       case REFUSED -> new Outcome.Refused(reader.readString("message"));

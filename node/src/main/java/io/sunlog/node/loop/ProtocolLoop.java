@@ -30,7 +30,6 @@ import io.sunlog.node.transport.TransportOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -41,7 +40,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
@@ -100,8 +98,6 @@ public final class ProtocolLoop {
   private volatile boolean stopping;
   private volatile boolean drainRequested;
   private volatile boolean flushRequested;
-  private volatile Supplier<CompletableFuture<?>> settingsRefresher =
-      () -> CompletableFuture.completedFuture(true);
 
   private long lastFlushNanos = ProtocolClock.readNanos();
   private long nextTickNanos = lastFlushNanos;
@@ -213,11 +209,6 @@ public final class ProtocolLoop {
 
   public LoopBorrower getBorrower() {
     return borrower;
-  }
-
-  /** Sets the implementation of {@link Effects#refreshSettings}. Any thread may call it. */
-  public void setSettingsRefresher(Supplier<CompletableFuture<?>> refresher) {
-    settingsRefresher = refresher;
   }
 
   /** Queues {@code event}. Any thread may call it. */
@@ -434,20 +425,6 @@ public final class ProtocolLoop {
     @Override
     public void submitDiskRequest(DiskRequest request) {
       diskRequestSink.accept(request);
-    }
-
-    @Override
-    public void refreshSettings(Runnable callback) {
-      var _ =
-          settingsRefresher
-              .get()
-              .thenRunAsync(
-                  () -> {
-                    if (!stopping) {
-                      callback.run();
-                    }
-                  },
-                  eventLoop);
     }
 
     @Override

@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
-import io.sunlog.core.tuning.TuningPolicy;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,8 +50,11 @@ final class MessageCodecTest {
         .containsExactlyInAnyOrderElementsOf(
             Stream.<Class<?>>of(Message.class, Request.Control.class, Outcome.class)
                 .flatMap(MessageCodecTest::listConcreteTypes)
-                // A gateway unwraps it, so it has no encoding.
-                .filter(type -> type != Request.TimestampedControl.class)
+                // A gateway gives these a client id, so they have no encoding.
+                .filter(
+                    type ->
+                        type != Request.AnonymousChange.class
+                            && !Request.Change.class.isAssignableFrom(type))
                 .toList());
   }
 
@@ -125,7 +130,11 @@ final class MessageCodecTest {
 
     assertRejected(largerHeartbeat, "roundTripMicros.length must be from 5 to 5, not 6");
     assertRejected(new Message.ReadProbe(5, 1, 1, false, 0), "gateway must be from 0 to 4, not 5");
-    assertRejected(new Message.ProxyRequest(1, new Request.MoveLeader(-1)), "target");
+    var move =
+        new Payload.OperatorChange(
+            new WriteId(new ClientId(1, 1), 1, 0), 1, new OperatorCommand.MoveLeader(5));
+    assertRejected(new Message.ProxyRequest(1, new Request.ExecuteChange(move)), "change.replica");
+    assertRejected(createAppend(1, 1, move), "change.replica");
     assertRejected(new Message.ProbeReply(1, 1, 1, 1, LogPosition.ORIGIN, 6, false), "readQuorum");
     assertRejected(
         new Message.VoteRequest(1, false, LogPosition.ORIGIN, List.of(1L), false), "bootIds.size");
@@ -173,11 +182,7 @@ final class MessageCodecTest {
   }
 
   private static List<Message> generateMessages(int seed, int replicaCount) {
-    List<Message> messages =
-        new ArrayList<>(new MessageGenerator(seed, replicaCount).generateMessages());
-    messages.add(
-        new Message.ProxyRequest(seed, Request.ReportSettings.create(TuningPolicy.AUTOMATIC)));
-    return messages;
+    return new MessageGenerator(seed, replicaCount).generateMessages();
   }
 
   private static Message createAppend(long entryIndex, long entryTerm, Payload payload) {

@@ -12,9 +12,10 @@ import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.log.Ticket;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
@@ -30,6 +31,7 @@ import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.RecoveryToken;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
@@ -124,27 +126,11 @@ public final class MessageGenerator {
         new Message.TransferReport(1 << nextReplica()),
         nextLogTailChunk(),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
-        new Message.HostReport(
-            random.nextLong(),
-            random.nextLong(),
-            random.nextBoolean(),
-            TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
-                TuningPolicy.Setting.PINNED_LEADERS, 1 << nextReplica()),
-            random.nextBoolean() ? Request.ReportSettings.create(TuningPolicy.AUTOMATIC) : null),
         new Message.LinkProbeRequest(
             random.nextLong(), 1 << nextReplica(), random.nextInt(1 << 20)),
         new Message.LinkProbePadding(random.nextLong(), nextReplica(), nextBytes()),
         new Message.LinkProbeReceipt(random.nextLong(), nextReplica(), nextReplica()),
         new Message.LinkProbeFailure(),
-        new Message.SettingsQuery(nextCount()),
-        new Message.SettingsReply(
-            random.nextLong(),
-            nextCount(),
-            Request.ReportSettings.create(TuningPolicy.AUTOMATIC),
-            Map.of(TuningPolicy.Setting.PINNED_LEADERS, nextCount()),
-            Request.ReportSettings.create(
-                TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1)),
-            Map.of(TuningPolicy.Setting.EXCLUDED_LEADERS, nextCount())),
         new Message.ControllerState(nextCount(), nextBytes()),
         new Message.Propose(Stream.generate(this::nextProposal).limit(random.nextInt(4)).toList()),
         new Message.DemandReport(
@@ -235,17 +221,11 @@ public final class MessageGenerator {
   private List<Request.Control> generateRequests() {
     return List.of(
         new Request.IssueClientId(),
-        new Request.MoveLeader(nextReplica()),
-        new Request.ChangePolicy(nextElement(TuningPolicy.Setting.values()), random.nextInt()),
-        new Request.AnnounceSale(nextReplica(), nextCount()),
-        new Request.CancelAnnouncements(nextReplica()),
         new Request.ExplainPlan(),
-        new Request.PrepareChange(new Request.MoveLeader(nextReplica())),
-        new Request.ExecuteChange(new Request.CancelAnnouncements(nextReplica()), nextTicket()),
-        new Request.ExecuteChange(
-            new Request.MoveLeader(nextReplica()),
-            nextTicket(),
-            new Request.CallerWait(nextCount(), nextCount())),
+        new Request.ReadPolicy(),
+        new Request.ExecuteChange(nextChange("")),
+        new Request.PrepareRecovery(new Request.Recover(true)),
+        new Request.ConfirmRecovery(new Request.Recover(true), nextToken()),
         new Request.Recover(random.nextBoolean(), nextCount()));
   }
 
@@ -258,8 +238,9 @@ public final class MessageGenerator {
             nextCount(), nextElement(ReadStrategy.values()), nextCount(), nextBytes()),
         new Outcome.ClientIdIssued(new ClientId(nextCount(), random.nextLong())),
         new Outcome.Completed(nextCount(), nextBytes()),
-        new Outcome.TicketIssued(nextTicket()),
-        new Outcome.TicketIssued(nextTicket(), Outcome.TicketIssued.NO_AGE, random.nextLong()),
+        new Outcome.TokenIssued(nextToken()),
+        new Outcome.PolicyRead(nextCount(), nextSettings()),
+        new Outcome.RevisionMismatch(nextCount(), nextCount()),
         new Outcome.Refused("région " + random.nextInt()),
         new Outcome.NotEnabled("région " + random.nextInt()),
         new Outcome.Unknown(nextElement(Outcome.Reason.values())));
@@ -431,19 +412,9 @@ public final class MessageGenerator {
           new Payload.Handoff(nextReplica(), random.nextLong()),
           new Payload.Rejoin(nextReplica(), random.nextLong()),
           new Payload.RejoinAll(nextReplica(), nextBootIds()),
-          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, null),
-          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, nextTicket()),
-          new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 0, 1, nextTicket())
-              .withUnreadFiles(new Payload.UnreadFiles(1 << nextReplica(), nextCount())),
-          Payload.PolicyChange.create(
-              TuningPolicy.Setting.PINNED_LEADERS, 1, List.of(0, 2, 4), nextTicket()),
-          new Payload.OperatorAction(
-              Payload.OperatorAction.Kind.ANNOUNCE_SALE,
-              nextReplica(),
-              nextTicket(),
-              random.nextLong()),
-          new Payload.OperatorAction(
-              nextElement(Payload.OperatorAction.Kind.values()), nextReplica(), nextTicket()),
+          new Payload.InitialSettings(nextSettings()),
+          nextChange(""),
+          nextChange("région"),
           new Payload.Recovery(nextCount()),
           new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
           new Payload.ActivateGrant(nextCount()),
@@ -505,7 +476,26 @@ public final class MessageGenerator {
     return values[random.nextInt(values.length)];
   }
 
-  private Ticket nextTicket() {
-    return new Ticket(nextCount(), random.nextLong(), random.nextLong());
+  private RecoveryToken nextToken() {
+    return new RecoveryToken(nextCount(), random.nextLong());
+  }
+
+  private Map<TuningPolicy.Setting, Integer> nextSettings() {
+    return Map.of(
+        TuningPolicy.Setting.PINNED_LEADERS,
+        1 << nextReplica(),
+        TuningPolicy.Setting.CONTROLLER_ENABLED,
+        random.nextInt(2));
+  }
+
+  private Payload.OperatorChange nextChange(String objection) {
+    OperatorCommand[] commands = {
+      new OperatorCommand.SetPolicy(nextSettings()),
+      new OperatorCommand.MoveLeader(nextReplica()),
+      new OperatorCommand.AnnounceSale(nextReplica(), random.nextLong()),
+      new OperatorCommand.CancelAnnouncements(nextReplica())
+    };
+    var id = new WriteId(new ClientId(nextCount(), random.nextLong()), nextCount(), nextCount());
+    return new Payload.OperatorChange(id, random.nextLong(), nextElement(commands), objection);
   }
 }

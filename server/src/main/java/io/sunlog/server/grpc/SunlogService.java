@@ -14,7 +14,6 @@ import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
-import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
@@ -140,17 +139,13 @@ final class SunlogService implements BindableService {
     definition.addMethod(
         method,
         ServerCalls.asyncUnaryCall(
-            (message, call) -> {
-              long receivedNanos = ProtocolClock.readNanos();
-              executeUnaryCall(
-                  Request.newBuilder().setField(operation, message).build(), receivedNanos, call);
-            }));
+            (message, call) ->
+                executeUnaryCall(Request.newBuilder().setField(operation, message).build(), call)));
   }
 
-  private void executeUnaryCall(
-      Request request, long receivedNanos, StreamObserver<InputStream> call) {
+  private void executeUnaryCall(Request request, StreamObserver<InputStream> call) {
     service
         .createHandler(new UnaryCall((ServerCallStreamObserver<InputStream>) call), getAccount())
-        .executeRequest(AuthenticationInterceptor.getCaller(), request, 0, receivedNanos);
+        .executeRequest(AuthenticationInterceptor.getCaller(), request, 0);
   }
 }

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
-import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.network.MemoryAccount;
@@ -95,7 +94,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private boolean outputEnded;
 
   private static final class Exchange {
-    final long receivedNanos = ProtocolClock.readNanos();
     final HttpRequest head;
     boolean keepAlive;
     boolean awaitsContinue;
@@ -450,8 +448,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
         handler.executeRequest(
             Objects.requireNonNull(exchange.caller),
             HttpRoutes.parseRequest(exchange.getMethod(), exchange.parseUrl(), body),
-            requestId,
-            exchange.receivedNanos);
+            requestId);
       }
     } catch (IllegalArgumentException invalid) {
       if (!refuseMethod(exchange, invalid)) {

@@ -75,7 +75,7 @@ final class HttpResponses {
       case OUTCOME_UNKNOWN, OUTCOME_UNSPECIFIED, UNRECOGNIZED ->
           switch (reason) {
             case Responses.TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
-            case Responses.SESSION_EXPIRED, Responses.SUPERSEDED -> HttpResponseStatus.GONE;
+            case Responses.SESSION_EXPIRED -> HttpResponseStatus.GONE;
             default -> HttpResponseStatus.SERVICE_UNAVAILABLE;
           };
     };

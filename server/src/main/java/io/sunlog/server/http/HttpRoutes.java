@@ -61,6 +61,7 @@ final class HttpRoutes {
           createRoute("GET /v1/admin/explain", Request.EXPLAIN_CONTROLLER_FIELD_NUMBER),
           createRoute("POST /v1/admin/leader", Request.MOVE_LEADER_FIELD_NUMBER),
           createRoute("POST /v1/admin/announce", Request.ANNOUNCE_SALE_FIELD_NUMBER),
+          createRoute("GET /v1/admin/policy", Request.GET_POLICY_FIELD_NUMBER),
           createRoute("POST /v1/admin/policy", Request.SET_POLICY_FIELD_NUMBER),
           createRoute("POST /v1/admin/recover", Request.RECOVER_FIELD_NUMBER));
 

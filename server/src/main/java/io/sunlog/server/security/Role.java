@@ -19,6 +19,7 @@ public enum Role {
           GET_EVENT,
           LIST_EVENTS,
           GET_STATUS,
+          GET_POLICY,
           EXPLAIN_CONTROLLER ->
           READ;
       // These reads show buyers and payment references.

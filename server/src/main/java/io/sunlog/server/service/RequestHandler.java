@@ -8,7 +8,6 @@ import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.OutcomeListener;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
-import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
@@ -35,6 +34,7 @@ public final class RequestHandler {
           OperationCase.CREATE_CLIENT,
           OperationCase.READ_LOG,
           OperationCase.MOVE_LEADER,
+          OperationCase.GET_POLICY,
           OperationCase.SET_POLICY,
           OperationCase.ANNOUNCE_SALE,
           OperationCase.RECOVER,
@@ -76,7 +76,6 @@ public final class RequestHandler {
    * none. The sink gets exactly one response for each.
    */
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
-    long receivedNanos = ProtocolClock.readNanos();
     BatchClock clock = service.createClock(batch.getHeader());
     Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
     return () -> {
@@ -87,26 +86,17 @@ public final class RequestHandler {
       if (batch.isTooLargeToParse(slice)) {
         sendResponse(slice.requestId(), ParsedSizeLimit.createRefusal());
       } else if (admitOperation(slice.operation(), slice.requestId())) {
-        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), receivedNanos, clock);
+        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock);
       }
       return true;
     };
   }
 
-  /**
-   * Gives the sink exactly one response.
-   *
-   * @param receivedNanos the {@link ProtocolClock} when the server began to read {@code request}
-   */
-  public void executeRequest(
-      Caller caller, io.sunlog.api.v1.Request request, long requestId, long receivedNanos) {
+  /** Gives the sink exactly one response. */
+  public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
     if (admitOperation(request.getOperationCase(), requestId)) {
       executeRequest(
-          caller,
-          request,
-          requestId,
-          receivedNanos,
-          service.createClock(RequestBatch.getDefaultInstance()));
+          caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
     }
   }
 
@@ -125,11 +115,7 @@ public final class RequestHandler {
   }
 
   private void executeRequest(
-      Caller caller,
-      io.sunlog.api.v1.Request request,
-      long requestId,
-      long receivedNanos,
-      BatchClock clock) {
+      Caller caller, io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
     Response.Builder refusal = caller.admitRequest(request);
     if (refusal != null) {
       if (refusal.getReason().equals(Responses.OVERLOADED)) {
@@ -142,8 +128,14 @@ public final class RequestHandler {
       switch (request.getOperationCase()) {
         case GET_STATUS ->
             sendResponse(requestId, clock.issueToken().addFields(service.createStatus()));
-        case READ_LOG, MOVE_LEADER, SET_POLICY, ANNOUNCE_SALE, RECOVER, EXPLAIN_CONTROLLER ->
-            executeUnbatched(request, requestId, receivedNanos);
+        case READ_LOG,
+            GET_POLICY,
+            MOVE_LEADER,
+            SET_POLICY,
+            ANNOUNCE_SALE,
+            RECOVER,
+            EXPLAIN_CONTROLLER ->
+            executeUnbatched(request, requestId);
         default -> submitRequest(request, requestId, clock);
       }
     } catch (IllegalArgumentException invalid) {
@@ -229,8 +221,7 @@ public final class RequestHandler {
     return sizeBytes <= MAX_UNCONDITIONAL_ANSWER_BYTES || account.hasCapacity(sizeBytes);
   }
 
-  private void executeUnbatched(
-      io.sunlog.api.v1.Request request, long requestId, long receivedNanos) {
+  private void executeUnbatched(io.sunlog.api.v1.Request request, long requestId) {
     Executor eventLoop = network.getCurrentEventLoop();
     MemoryAccount.Charge charge = chargeRequest(requestId);
     if (charge == null) {
@@ -239,7 +230,6 @@ public final class RequestHandler {
     try {
       service.executeUnbatched(
           request,
-          receivedNanos,
           charge,
           response -> {
             try {

@@ -9,7 +9,6 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
-import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.monitoring.FeedMonitor;
 import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.monitoring.StatusTranslator;
@@ -21,11 +20,9 @@ import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import java.time.Instant;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Executes API requests on a replica, for the client event loops. It never blocks. */
 public final class RequestService {
@@ -42,8 +39,6 @@ public final class RequestService {
   private final StatusTranslator statuses;
   private final byte[] overloadedResponse;
   private final ChangeTranslator changes;
-  private volatile Supplier<CompletableFuture<?>> settingsRefresher =
-      () -> CompletableFuture.completedFuture(true);
 
   public RequestService(
       SunlogNode node,
@@ -66,11 +61,6 @@ public final class RequestService {
             .toByteArray();
     statuses = new StatusTranslator(configuration.clusterId(), membership, traffic);
     changes = new ChangeTranslator(configuration.clusterId(), membership);
-  }
-
-  /** Each change of the policy waits for a result of {@code refresher}, which must not fail. */
-  public void setSettingsRefresher(Supplier<CompletableFuture<?>> refresher) {
-    settingsRefresher = refresher;
   }
 
   public BackupService getBackupService() {
@@ -107,13 +97,11 @@ public final class RequestService {
   /**
    * Executes a feed read or an operator's request, and calls {@code callback} once, on any thread.
    *
-   * @param receivedNanos the {@link ProtocolClock} when the server began to read {@code request}
    * @param pageCharge gets the size of a feed page, which the caller must release
    * @throws IllegalArgumentException if {@code request} is invalid
    */
   void executeUnbatched(
       io.sunlog.api.v1.Request request,
-      long receivedNanos,
       MemoryAccount.Charge pageCharge,
       Consumer<Response.Builder> callback) {
     switch (request.getOperationCase()) {
@@ -124,25 +112,12 @@ public final class RequestService {
                   new Request.ExplainPlan(),
                   (_, _, outcome) -> callback.accept(createExplanation(outcome)),
                   0);
-      default -> {
-        Request.Administration change = changes.translateRequest(request, Instant.now());
-        Runnable submitChange =
-            () ->
-                getSubmitter()
-                    .submitRequest(
-                        new Request.TimestampedControl(change, receivedNanos),
-                        (_, _, outcome) ->
-                            callback.accept(
-                                changes.addResult(
-                                    request, outcome, requests.translateOutcome(change, outcome))),
-                        0);
-        if (request.hasSetPolicy()) {
-          // The change must hold on an edit of the file that no poll has seen yet.
-          var _ = settingsRefresher.get().thenRunAsync(submitChange, network.getCurrentEventLoop());
-        } else {
-          submitChange.run();
-        }
-      }
+      default ->
+          getSubmitter()
+              .submitRequest(
+                  changes.translateRequest(request, Instant.now()),
+                  (_, _, outcome) -> callback.accept(changes.translateOutcome(request, outcome)),
+                  0);
     }
   }
 

@@ -1,66 +1,83 @@
 package io.sunlog.server.translation;
 
-import io.sunlog.api.TicketFields;
+import io.sunlog.api.ChangeFields;
+import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.PolicyResult;
+import io.sunlog.api.v1.RecoverRequest;
 import io.sunlog.api.v1.RecoveryReport;
 import io.sunlog.api.v1.Response;
-import io.sunlog.api.v1.TicketResult;
-import io.sunlog.core.log.Ticket;
+import io.sunlog.core.log.OperatorCommand;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
+import io.sunlog.core.request.RecoveryToken;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
-/**
- * Converts operators' changes to core requests, and their results back. A ticket's checksum covers
- * the cluster id and the change, to catch mistakes. It is thread-safe.
- */
+/** Converts operators' requests to core requests, and their results back. It is thread-safe. */
 public final class ChangeTranslator {
-  private static final int TICKET_BYTES = 3 * Long.BYTES + Integer.BYTES;
-
-  /** From protocol 3 on, {@link Outcome.TicketIssued#ageMillis} precedes the checksum. */
-  private static final int TICKET_WITH_AGE_BYTES = TICKET_BYTES + Integer.BYTES;
+  private static final int TOKEN_FIELD_BYTES = 2 * Long.BYTES;
+  private static final WriteIdentity NO_IDENTITY = new WriteIdentity("", 0, 0);
 
   private final byte[] clusterId;
   private final Membership membership;
   private final PolicyTranslator policies;
+  private final RequestTranslator requests;
 
   public ChangeTranslator(String clusterId, Membership membership) {
     this.clusterId = clusterId.getBytes(StandardCharsets.UTF_8);
     this.membership = membership;
     policies = new PolicyTranslator(membership);
+    requests = new RequestTranslator(clusterId);
   }
 
   /** Throws {@link IllegalArgumentException} if a field of {@code request} is invalid. */
   public Request.Administration translateRequest(io.sunlog.api.v1.Request request, Instant now) {
-    Request.Change change = translateChange(request, now);
-    TicketFields fields = TicketFields.readFrom(request);
-    if (fields.equals(TicketFields.NONE)) {
-      return change;
+    if (request.hasGetPolicy()) {
+      return new Request.ReadPolicy();
+    } else if (request.hasRecover()) {
+      return translateRecovery(request.getRecover(), now);
     }
-    Limits.checkRange("ticket_delay_ms", fields.ticketDelayMillis(), 0, Integer.MAX_VALUE);
-    if (!TicketFields.isChange(request)) {
-      throw new IllegalArgumentException("prepare and ticket require confirm");
+    OperatorCommand command = translateCommand(request, now);
+    OptionalLong revision = ChangeFields.readExpectedRevision(request);
+    revision.ifPresent(value -> Limits.checkRange("expected_revision", value, 0, Long.MAX_VALUE));
+    long expectedRevision = revision.orElse(Payload.OperatorChange.ANY_REVISION);
+    WriteIdentity identity = WriteIdentity.readFrom(request);
+    if (identity.equals(NO_IDENTITY)) {
+      return new Request.AnonymousChange(command, expectedRevision);
     }
-    if (fields.prepare() != fields.ticket().isEmpty()) {
-      throw new IllegalArgumentException("exactly one of prepare and ticket is required");
+    var change =
+        new Payload.OperatorChange(requests.parseWriteId(identity), expectedRevision, command);
+    if (request.getAnnounceSale().hasDelayMs()) {
+      throw new IllegalArgumentException(
+          "delay_ms gives each resend another opening; with client_id, send opens_at_ms");
     }
-    return fields.prepare()
-        ? new Request.PrepareChange(change)
-        : parseTicket(fields.ticket(), request).createRequest(change, fields.ticketDelayMillis());
+    return new Request.ExecuteChange(change);
   }
 
-  /** Adds the result in {@code outcome}, if it has one, to the response to {@code request}. */
-  public Response.Builder addResult(
-      io.sunlog.api.v1.Request request, Outcome outcome, Response.Builder response) {
-    if (outcome instanceof Outcome.TicketIssued issued) {
-      response.setTicketResult(TicketResult.newBuilder().setTicket(formatTicket(issued, request)));
+  /** Returns the response to {@code request}, whose translation had {@code outcome}. */
+  public Response.Builder translateOutcome(io.sunlog.api.v1.Request request, Outcome outcome) {
+    Response.Builder response =
+        requests.translateOutcome(
+            ChangeFields.isChange(request) ? WriteIdentity.readFrom(request).sequence() : 0,
+            outcome);
+    if (outcome instanceof Outcome.TokenIssued(RecoveryToken token)) {
+      response.setRecovery(RecoveryReport.newBuilder().setToken(formatToken(token)));
+    } else if (outcome instanceof Outcome.PolicyRead read) {
+      response.setPolicyResult(
+          PolicyResult.newBuilder()
+              .setRevision(read.revision())
+              .setPolicy(
+                  policies.formatPolicy(TuningPolicy.AUTOMATIC.withValues(read.settings()))));
     } else if (outcome instanceof Outcome.Completed completed && request.hasAnnounceSale()) {
       response.setMessage(new String(completed.detail(), StandardCharsets.UTF_8));
     } else if (outcome instanceof Outcome.Completed completed && request.hasRecover()) {
@@ -71,18 +88,31 @@ public final class ChangeTranslator {
     return response;
   }
 
-  private Request.Change translateChange(io.sunlog.api.v1.Request request, Instant now) {
+  private OperatorCommand translateCommand(io.sunlog.api.v1.Request request, Instant now) {
     return switch (request.getOperationCase()) {
       case MOVE_LEADER ->
-          new Request.MoveLeader(findReplica(request.getMoveLeader().getReplicaId()));
+          new OperatorCommand.MoveLeader(findReplica(request.getMoveLeader().getReplicaId()));
       case SET_POLICY -> policies.translateRequest(request.getSetPolicy());
-      case ANNOUNCE_SALE -> policies.translateAnnouncement(request.getAnnounceSale());
-      case RECOVER ->
-          new Request.Recover(
-              request.getRecover().getConfirm(), ChronoUnit.MICROS.between(Instant.EPOCH, now));
+      case ANNOUNCE_SALE -> policies.translateAnnouncement(request.getAnnounceSale(), now);
       default ->
           throw new IllegalArgumentException(request.getOperationCase() + " is not a change");
     };
+  }
+
+  private Request.Administration translateRecovery(RecoverRequest request, Instant now) {
+    var recover =
+        new Request.Recover(request.getConfirm(), ChronoUnit.MICROS.between(Instant.EPOCH, now));
+    boolean hasToken = !request.getToken().isEmpty();
+    if (!request.getPrepare() && !hasToken) {
+      return recover;
+    } else if (!request.getConfirm()) {
+      throw new IllegalArgumentException("prepare and token require confirm");
+    } else if (request.getPrepare() && hasToken) {
+      throw new IllegalArgumentException("at most one of prepare and token is allowed");
+    }
+    return hasToken
+        ? new Request.ConfirmRecovery(recover, parseToken(request.getToken()))
+        : new Request.PrepareRecovery(recover);
   }
 
   private int findReplica(String id) {
@@ -98,20 +128,14 @@ public final class ChangeTranslator {
     return replica;
   }
 
-  private String formatTicket(Outcome.TicketIssued issued, io.sunlog.api.v1.Request request) {
-    Ticket ticket = issued.ticket();
-    boolean hasAge = issued.ageMillis() != Outcome.TicketIssued.NO_AGE;
-    byte[] bytes = new byte[hasAge ? TICKET_WITH_AGE_BYTES : TICKET_BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    buffer.putLong(ticket.term()).putLong(ticket.logTimeMillis()).putLong(ticket.randomBits());
-    if (hasAge) {
-      buffer.putInt(issued.ageMillis());
-    }
-    buffer.putInt(computeChecksum(bytes, request));
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  private String formatToken(RecoveryToken token) {
+    ByteBuffer buffer = ByteBuffer.allocate(TOKEN_FIELD_BYTES + Integer.BYTES);
+    buffer.putLong(token.generation()).putLong(token.randomBits());
+    buffer.putInt(computeChecksum(buffer.array()));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(buffer.array());
   }
 
-  private Outcome.TicketIssued parseTicket(String text, io.sunlog.api.v1.Request request) {
+  private RecoveryToken parseToken(String text) {
     byte[] bytes;
     try {
       bytes = Base64.getUrlDecoder().decode(text);
@@ -119,24 +143,21 @@ public final class ChangeTranslator {
       bytes = new byte[0];
     }
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    if ((bytes.length != TICKET_BYTES && bytes.length != TICKET_WITH_AGE_BYTES)
-        || buffer.getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes, request)) {
+    if (bytes.length != TOKEN_FIELD_BYTES + Integer.BYTES
+        || buffer.getInt(TOKEN_FIELD_BYTES) != computeChecksum(bytes)) {
       throw new IllegalArgumentException(
-          "ticket "
+          "token "
               + Limits.quoteText(text)
-              + " was not issued by this cluster for this request; get one with prepare");
+              + " was not issued by this cluster; get one with prepare");
     }
-    return new Outcome.TicketIssued(
-        new Ticket(buffer.getLong(), buffer.getLong(), buffer.getLong()),
-        bytes.length == TICKET_BYTES ? Outcome.TicketIssued.NO_AGE : buffer.getInt());
+    return new RecoveryToken(buffer.getLong(), buffer.getLong());
   }
 
-  private int computeChecksum(byte[] ticket, io.sunlog.api.v1.Request request) {
+  /** It covers the cluster id, to catch mistakes. */
+  private int computeChecksum(byte[] token) {
     CRC32C checksum = new CRC32C();
     checksum.update(clusterId);
-    checksum.update(
-        TicketFields.NONE.applyTo(request).toBuilder().clearRequestId().build().toByteArray());
-    checksum.update(ticket, 0, ticket.length - Integer.BYTES);
+    checksum.update(token, 0, TOKEN_FIELD_BYTES);
     return (int) checksum.getValue();
   }
 }

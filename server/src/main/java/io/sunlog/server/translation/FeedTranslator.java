@@ -19,15 +19,19 @@ import io.sunlog.api.v1.RevokeEntry;
 import io.sunlog.api.v1.SkippedWriteEntry;
 import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ChangeResult;
 import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts applied log entries to change feed entries. It is thread-safe. */
@@ -171,12 +175,52 @@ public final class FeedTranslator {
           entry.setRecovery(
               RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex).setMovedCount(movedCount));
       case Payload.PolicyChange change ->
-          entry.setPolicy(
-              PolicyEntry.newBuilder()
-                  .setSetting(PolicyTranslator.getSettingName(change.setting()))
-                  .setValue(policies.formatValue(change.setting(), change.value())));
+          entry.setPolicy(formatSettings(Map.of(change.setting(), change.value())));
+      case Payload.InitialSettings initial -> entry.setPolicy(formatSettings(initial.values()));
+      case Payload.OperatorChange change -> setOperatorChange(entry, change.command(), applied);
     }
     return entry.build();
+  }
+
+  private void setOperatorChange(
+      LogEntry.Builder entry, OperatorCommand command, @Nullable AppliedEntry applied) {
+    OperatorActionEntry.Builder action = OperatorActionEntry.newBuilder();
+    ChangeResult result = applied == null ? null : ChangeResult.decodeResult(applied.result());
+    if (result != null && !result.tookEffectAt(entry.getIndex())) {
+      Enum<?> reason =
+          result.index() == entry.getIndex() ? result.code() : AppliedEntry.Disposition.DUPLICATE;
+      entry.setOperatorAction(
+          action.setAction("refuse_request").setReason(Responses.formatName(reason)));
+      return;
+    }
+    switch (command) {
+      case OperatorCommand.SetPolicy policy -> entry.setPolicy(formatSettings(policy.values()));
+      case OperatorCommand.MoveLeader(int target) ->
+          entry.setOperatorAction(
+              action.setAction("move_leader").setTarget(membership.getId(target)));
+      case OperatorCommand.AnnounceSale(int replica, long openingMillis) ->
+          entry.setOperatorAction(
+              action
+                  .setAction("announce_sale")
+                  .setTarget(membership.getRegion(replica))
+                  .setOpensAtMs(openingMillis));
+      case OperatorCommand.CancelAnnouncements(int replica) ->
+          entry.setOperatorAction(
+              action.setAction("cancel_announcements").setTarget(membership.getRegion(replica)));
+    }
+  }
+
+  private PolicyEntry.Builder formatSettings(Map<TuningPolicy.Setting, Integer> values) {
+    PolicyEntry.Builder entry = PolicyEntry.newBuilder();
+    values.forEach(
+        (setting, value) -> {
+          String text = policies.formatValue(setting, value);
+          if (entry.getSetting().isEmpty()) {
+            entry.setSetting(setting.getKey()).setValue(text);
+          }
+          entry.putSettings(setting.getKey(), text);
+        });
+    return entry;
   }
 
   private void setClientWrite(

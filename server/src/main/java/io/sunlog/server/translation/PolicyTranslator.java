@@ -3,14 +3,16 @@ package io.sunlog.server.translation;
 import io.sunlog.api.v1.AnnounceSaleRequest;
 import io.sunlog.api.v1.Policy;
 import io.sunlog.api.v1.SetPolicyRequest;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.inventory.Limits;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,20 +31,6 @@ public final class PolicyTranslator {
     this.membership = membership;
   }
 
-  /** Returns the key of {@code setting} in the configuration file. */
-  public static String getSettingName(Setting setting) {
-    return switch (setting) {
-      case CONTROLLER_ENABLED -> "controller";
-      case PINNED_LEADERS -> "leader";
-      case EXCLUDED_LEADERS -> "excluded_leaders";
-      case PINNED_REPLICATION_QUORUM -> "replication_quorum";
-      case MIN_REPLICATION_QUORUM -> "min_replication_quorum";
-      case PINNED_READ_STRATEGY -> "read_strategy";
-      case LEASES_ENABLED -> "leases";
-      case REGIONAL_LEASES_ENABLED -> "regional_leases";
-    };
-  }
-
   /** Parses {@code text}, or throws {@link IllegalArgumentException} with the allowed values. */
   public int parseValue(Setting setting, String text) {
     if (setting != Setting.EXCLUDED_LEADERS) {
@@ -58,7 +46,7 @@ public final class PolicyTranslator {
     Integer value = values.get(text.isEmpty() ? AUTO : text);
     if (value == null) {
       throw new IllegalArgumentException(
-          getSettingName(setting)
+          setting.getKey()
               + " must be one of "
               + String.join(", ", values.keySet())
               + ", but is "
@@ -68,7 +56,7 @@ public final class PolicyTranslator {
   }
 
   /** Validates every field of {@code request}, and returns a change of those that are present. */
-  public Request.ChangePolicy translateRequest(SetPolicyRequest request) {
+  public OperatorCommand.SetPolicy translateRequest(SetPolicyRequest request) {
     Map<Setting, String> texts = new LinkedHashMap<>();
     if (request.hasPaused()) {
       texts.put(Setting.CONTROLLER_ENABLED, String.valueOf(!request.getPaused()));
@@ -83,21 +71,25 @@ public final class PolicyTranslator {
       int quorum = request.getReplicationQuorum();
       texts.put(Setting.PINNED_REPLICATION_QUORUM, quorum == 0 ? AUTO : String.valueOf(quorum));
     }
+    if (request.hasMinReplicationQuorum()) {
+      int quorum = request.getMinReplicationQuorum();
+      texts.put(Setting.MIN_REPLICATION_QUORUM, quorum == 0 ? AUTO : String.valueOf(quorum));
+    }
     if (request.hasReadStrategy()) {
       texts.put(Setting.PINNED_READ_STRATEGY, request.getReadStrategy());
     }
     if (texts.isEmpty()) {
       throw new IllegalArgumentException(
-          "at least one of paused, leader, excluded_leaders, replication_quorum and read_strategy"
-              + " is required");
+          "at least one of paused, leader, excluded_leaders, replication_quorum,"
+              + " min_replication_quorum and read_strategy is required");
     }
     Map<Setting, Integer> values = new LinkedHashMap<>();
     texts.forEach((setting, text) -> values.put(setting, parseValue(setting, text)));
-    return new Request.ChangePolicy(values);
+    return new OperatorCommand.SetPolicy(values);
   }
 
   /** Throws {@link IllegalArgumentException} if a field of {@code request} is invalid. */
-  public Request.Change translateAnnouncement(AnnounceSaleRequest request) {
+  public OperatorCommand translateAnnouncement(AnnounceSaleRequest request, Instant now) {
     List<String> regions = membership.members().stream().map(Membership.Member::region).toList();
     int replica = regions.indexOf(request.getRegion());
     if (replica < 0) {
@@ -107,20 +99,26 @@ public final class PolicyTranslator {
               + ", but is "
               + Limits.quoteText(request.getRegion()));
     }
-    if (request.getCancel() == request.hasDelayMs()) {
-      throw new IllegalArgumentException("exactly one of delay_ms and cancel is required");
+    if (Stream.of(request.hasOpensAtMs(), request.hasDelayMs(), request.getCancel())
+            .filter(given -> given)
+            .count()
+        != 1) {
+      throw new IllegalArgumentException(
+          "exactly one of opens_at_ms, delay_ms and cancel is required");
+    }
+    if (request.getCancel()) {
+      return new OperatorCommand.CancelAnnouncements(replica);
     }
     long delay = request.getDelayMs();
-    if (delay < 0 || delay > Request.AnnounceSale.MAX_DELAY_MILLIS) {
+    if (delay < 0 || delay > Controller.MAX_SALE_DELAY_MILLIS) {
       throw new IllegalArgumentException(
           "delay_ms must be from 0 to "
-              + Request.AnnounceSale.MAX_DELAY_MILLIS
+              + Controller.MAX_SALE_DELAY_MILLIS
               + " (30 days), but is "
               + delay);
     }
-    return request.getCancel()
-        ? new Request.CancelAnnouncements(replica)
-        : new Request.AnnounceSale(replica, delay);
+    return new OperatorCommand.AnnounceSale(
+        replica, request.hasOpensAtMs() ? request.getOpensAtMs() : now.toEpochMilli() + delay);
   }
 
   String formatValue(Setting setting, int value) {
@@ -140,6 +138,7 @@ public final class PolicyTranslator {
         .setPinnedLeader(formatPin(policy, Setting.PINNED_LEADERS))
         .setExcludedLeaders(formatPin(policy, Setting.EXCLUDED_LEADERS))
         .setPinnedReplicationQuorum(policy.pinnedReplicationQuorum())
+        .setMinReplicationQuorum(policy.minReplicationQuorum())
         .setPinnedReadStrategy(formatPin(policy, Setting.PINNED_READ_STRATEGY))
         .build();
   }

@@ -5,6 +5,7 @@ import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.inventory.CommandCodec;
@@ -33,16 +34,20 @@ public final class RequestTranslator {
     if (!WriteIdentity.isWrite(request)) {
       return new Request.Read(QueryCodec.encodeQuery(QueryTranslator.parseQuery(request)));
     }
-    WriteIdentity identity = WriteIdentity.readFrom(request);
+    WriteId id = parseWriteId(WriteIdentity.readFrom(request));
+    byte[] command = CommandCodec.encodeCommand(CommandTranslator.parseCommand(request));
+    return new Request.Write(
+        new Payload.ClientCommand(
+            id.clientId(), id.sequence(), id.firstUnansweredSequence(), command));
+  }
+
+  WriteId parseWriteId(WriteIdentity identity) {
     ClientId clientId = clientIds.parseClientId(identity.clientId());
     // The bound leaves the session table room to add its window without overflow.
     Limits.checkRange("sequence", identity.sequence(), 1, Long.MAX_VALUE / 2);
     Limits.checkRange(
         "first_unanswered_sequence", identity.firstUnansweredSequence(), 0, identity.sequence());
-    byte[] command = CommandCodec.encodeCommand(CommandTranslator.parseCommand(request));
-    return new Request.Write(
-        new Payload.ClientCommand(
-            clientId, identity.sequence(), identity.firstUnansweredSequence(), command));
+    return new WriteId(clientId, identity.sequence(), identity.firstUnansweredSequence());
   }
 
   /**
@@ -72,7 +77,17 @@ public final class RequestTranslator {
               .setClient(
                   ClientResult.newBuilder()
                       .setClientId(clientIds.formatClientId(issued.clientId())));
-      case Outcome.TicketIssued _ -> Responses.createOk();
+      case Outcome.TokenIssued _, Outcome.PolicyRead _ -> Responses.createOk();
+      case Outcome.RevisionMismatch mismatch ->
+          Response.newBuilder()
+              .setOutcome(io.sunlog.api.v1.Outcome.OUTCOME_REJECTED)
+              .setIndex(mismatch.index())
+              .setReason(Responses.REVISION_MISMATCH)
+              .setMessage(
+                  "expected_revision conflicts with revision "
+                      + mismatch.revision()
+                      + ", so this change has no effect; check the status, and repeat it if it is"
+                      + " still needed");
       case Outcome.Completed completed -> Responses.createOk().setIndex(completed.index());
       case Outcome.Refused refused -> Responses.createInvalid(Responses.REFUSED, refused.message());
       case Outcome.NotEnabled refused ->
@@ -97,11 +112,6 @@ public final class RequestTranslator {
                 Responses.createUnknown(
                     Responses.OVERLOADED,
                     "the replica is overloaded; resend the request unchanged");
-            case SUPERSEDED ->
-                Responses.createUnknown(
-                    Responses.SUPERSEDED,
-                    "a later request has superseded this one, which will never run again; check the"
-                        + " status");
             case NO_LEADER ->
                 Responses.createUnknown(
                     Responses.NO_LEADER,

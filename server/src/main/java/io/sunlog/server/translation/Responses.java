@@ -19,7 +19,7 @@ public final class Responses {
   public static final String TIMEOUT = "timeout";
   public static final String OVERLOADED = "overloaded";
   public static final String NO_LEADER = "no_leader";
-  public static final String SUPERSEDED = "superseded";
+  public static final String REVISION_MISMATCH = "revision_mismatch";
   public static final String SESSION_EXPIRED = "session_expired";
 
   private Responses() {}

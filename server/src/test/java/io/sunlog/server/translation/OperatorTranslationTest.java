@@ -1,20 +1,26 @@
 package io.sunlog.server.translation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.sunlog.api.TicketFields;
+import io.sunlog.api.v1.OperatorActionEntry;
 import io.sunlog.api.v1.Request;
-import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SetPolicyRequest;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ChangeResult;
+import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload.OperatorAction;
-import io.sunlog.core.log.Ticket;
+import io.sunlog.core.log.OperatorCommand;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request.CallerWait;
-import io.sunlog.core.request.Request.ExecuteChange;
-import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.request.Request.AnonymousChange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,48 +28,74 @@ class OperatorTranslationTest {
   private static final Membership MEMBERSHIP =
       new Membership(List.of(new Membership.Member("tokyo-1", "tokyo")));
 
+  private static final FeedTranslator FEED = new FeedTranslator("test", MEMBERSHIP);
+  private static final ChangeTranslator CHANGES = new ChangeTranslator("test", MEMBERSHIP);
+
   @ParameterizedTest
   @CsvSource({
-    "MOVE_LEADER, tokyo-1",
-    "KEEP_LEADER, tokyo-1",
-    "REFUSE_REQUEST, tokyo-1",
-    "ANNOUNCE_SALE, tokyo",
-    "CANCEL_ANNOUNCEMENTS, tokyo"
+    "0, move_leader, tokyo-1",
+    "1, announce_sale, tokyo",
+    "2, cancel_announcements, tokyo",
+    "3, keep_leader, tokyo-1",
+    "4, refuse_request, tokyo-1"
   })
-  void feedNamesTheTargetOfEachAction(OperatorAction.Kind kind, String expectedTarget) {
-    LogEntry entry = LogEntry.create(1, 1, 0, new OperatorAction(kind, 0, new Ticket(1, 2, 3)));
+  void feedPrintsEachActionWithATicket(byte kind, String expectedAction, String expectedTarget) {
+    byte[] noOp = LogEntry.create(1, 1, 0, new Payload.NoOp(0)).getEncoded();
+    byte[] payload = Arrays.copyOf(new byte[] {12, kind, 0}, 3 + 3 * Long.BYTES);
+    LogEntry entry =
+        LogEntry.wrap(
+            ByteBuffer.allocate(noOp.length - 2 + payload.length)
+                .put(noOp, 0, noOp.length - 2)
+                .put(payload)
+                .array());
 
-    assertThat(
-            new FeedTranslator("test", MEMBERSHIP)
-                .translateStoredEntry(entry)
-                .getOperatorAction()
-                .getTarget())
-        .isEqualTo(expectedTarget);
+    OperatorActionEntry action = FEED.translateStoredEntry(entry).getOperatorAction();
+
+    assertThat(action.getAction()).isEqualTo(expectedAction);
+    assertThat(action.getTarget()).isEqualTo(expectedTarget);
   }
 
   @ParameterizedTest
-  @CsvSource({"1700, 0, 10000, 0", "1700, 1760, 9940, 60", "-1, 1000, 9250, 0"})
-  void ticketDelayCountsOnlyBeyondTheGatewaysWait(
-      int ageMillis, long delayMillis, long expectedMillis, long expectedErrorMillis) {
-    ChangeTranslator translator = new ChangeTranslator("test", MEMBERSHIP);
-    Request.Builder move = Request.newBuilder();
-    move.getMoveLeaderBuilder().setReplicaId("tokyo-1");
-    Outcome issued = new Outcome.TicketIssued(new Ticket(1, 10_000, 3), ageMillis);
-    String ticket =
-        translator
-            .addResult(move.build(), issued, Response.newBuilder())
-            .getTicketResult()
-            .getTicket();
+  @CsvSource({
+    "APPLIED, 9, move_leader, ''",
+    "APPLIED, 5, refuse_request, duplicate",
+    "REVISION_MISMATCH, 9, refuse_request, revision_mismatch"
+  })
+  void feedShowsWhetherAChangeTookEffect(
+      ChangeResult.Code code, long resultIndex, String expectedAction, String expectedReason) {
+    var change =
+        new Payload.OperatorChange(
+            new WriteId(new ClientId(1, 2), 1, 0), 1, new OperatorCommand.MoveLeader(0));
+    var applied =
+        new AppliedEntry(
+            LogEntry.create(9, 1, 0, change),
+            AppliedEntry.Disposition.PROTOCOL,
+            new ChangeResult(code, resultIndex, 0).encodeResult());
 
-    assertThat(
-            translator.translateRequest(
-                new TicketFields(false, ticket, delayMillis).applyTo(move.build()), Instant.EPOCH))
-        .isEqualTo(
-            new ExecuteChange(
-                new MoveLeader(0),
-                new Ticket(1, expectedMillis, 3),
-                expectedErrorMillis == 0
-                    ? null
-                    : new CallerWait(delayMillis, expectedErrorMillis)));
+    OperatorActionEntry action = FEED.translateEntry(applied).getOperatorAction();
+
+    assertThat(action.getAction()).isEqualTo(expectedAction);
+    assertThat(action.getReason()).isEqualTo(expectedReason);
+  }
+
+  @Test
+  void delayOfAnAnnouncementCountsFromTheGatewaysClock() {
+    Request.Builder request = Request.newBuilder();
+    request.getAnnounceSaleBuilder().setRegion("tokyo").setDelayMs(500).setExpectedRevision(0);
+
+    assertThat(CHANGES.translateRequest(request.build(), Instant.ofEpochMilli(7000)))
+        .isEqualTo(new AnonymousChange(new OperatorCommand.AnnounceSale(0, 7500), 0));
+  }
+
+  /** An earlier client sends {@code prepare: true}, as field 13, and expects no effect. */
+  @Test
+  void firstStepOfAnEarlierClientIsInvalid() throws IOException {
+    byte[] pauseWithPrepare = {1 << 3, 1, 13 << 3, 1};
+    Request request =
+        Request.newBuilder().setSetPolicy(SetPolicyRequest.parseFrom(pauseWithPrepare)).build();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> CHANGES.translateRequest(request, Instant.EPOCH))
+        .withMessageContaining("client_id");
   }
 }

@@ -1,11 +1,12 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedCluster;
-import java.util.List;
+import java.time.Duration;
 
 /** Sends bursts of conflicting operators' requests, and resends some through other gateways. */
 final class RandomOperator {
@@ -22,7 +23,7 @@ final class RandomOperator {
   void sendRequests(int gateway) {
     int kind = choices.drawIndex(7);
     int saleReplica = drawReplica();
-    TuningPolicy.Setting setting = choices.drawElement(List.of(TuningPolicy.Setting.values()));
+    TuningPolicy.Setting setting = choices.drawElement(TuningPolicy.Setting.CLUSTER_WIDE);
     sendRequest(gateway, drawRequest(kind, setting, saleReplica));
     for (int remaining = choices.drawIndex(3); remaining > 0; remaining--) {
       scheduler.scheduleAction(
@@ -46,25 +47,36 @@ final class RandomOperator {
   }
 
   private void sendRequest(int gateway, Request request) {
-    if (!(request instanceof Request.Change change)
-        || request instanceof Request.Recover
-        || choices.drawBoolean(0.5)) {
+    if (!(request instanceof Request.Change change) || choices.drawBoolean(0.5)) {
       cluster.submitRequest(gateway, request);
       return;
     }
-    Call call = cluster.submitRequest(gateway, new Request.PrepareChange(change));
-    call.setCallback(
+    Call read = cluster.submitRequest(gateway, new Request.ReadPolicy());
+    read.setCallback(
         () -> {
-          if (call.getOutcome() instanceof Outcome.TicketIssued issued) {
-            for (int copy = 0; copy < 3; copy++) {
-              scheduler.scheduleAction(
-                  choices.drawDuration(1, 8000),
-                  () ->
-                      cluster.submitRequest(
-                          drawReplica(), new Request.ExecuteChange(change, issued.ticket())));
-            }
+          if (read.getOutcome() instanceof Outcome.PolicyRead policy) {
+            long revision =
+                choices.drawBoolean(0.75) ? policy.revision() : Payload.OperatorChange.ANY_REVISION;
+            scheduler.scheduleAction(Duration.ZERO, () -> takeClientId(gateway, change, revision));
           }
         });
+  }
+
+  private void takeClientId(int gateway, Request.Change change, long revision) {
+    Call call = cluster.submitRequest(gateway, new Request.IssueClientId());
+    call.setCallback(
+        () -> {
+          if (call.getOutcome() instanceof Outcome.ClientIdIssued issued) {
+            sendCopies(cluster.createChange(change, issued.clientId(), revision));
+          }
+        });
+  }
+
+  private void sendCopies(Request.ExecuteChange change) {
+    for (int copy = 0; copy < 3; copy++) {
+      scheduler.scheduleAction(
+          choices.drawDuration(1, 8000), () -> cluster.submitRequest(drawReplica(), change));
+    }
   }
 
   private int drawReplica() {

@@ -28,11 +28,6 @@ final class ForwardingEffects implements Effects {
   }
 
   @Override
-  public void refreshSettings(Runnable callback) {
-    target.refreshSettings(callback);
-  }
-
-  @Override
   public void reportEvent(ProtocolEvent event, String detail) {
     target.reportEvent(event, detail);
   }

@@ -1,170 +1,212 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.ChangeResult;
+import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Matches each operator's entry to a distinct request that was not refused, and was not answered
- * before the submission of a change that the entry would undo. It ignores the entries' tickets.
+ * Compares the answers to operators' requests with the changes that took effect in the log. Each
+ * such change needs a request of its own that was not reported as failed, and must not undo a
+ * change after its expected revision. A read of the policy must include every acknowledged change.
  */
 final class OperatorMonitor {
-  private record Effect(String subject, int value) {}
-
-  /** All attempts at one change. */
-  private static final class Operation {
-    final List<Effect> effects;
-    final List<Call> calls = new ArrayList<>();
-    final long submitNanos;
-    long firstAnswerNanos = Long.MAX_VALUE;
-
-    Operation(List<Effect> effects, long submitNanos) {
-      this.effects = effects;
-      this.submitNanos = submitNanos;
-    }
-
-    boolean hasOutcome(Predicate<Outcome> condition) {
-      return calls.stream().anyMatch(call -> call.isDone() && condition.test(call.getOutcome()));
-    }
-
-    boolean isCompletedAt(long index) {
-      return hasOutcome(
-          outcome ->
-              outcome instanceof Outcome.Completed completed
-                  && index <= completed.index()
-                  && (index == completed.index() || effects.size() > 1));
-    }
-
-    boolean isUndecided() {
-      return !hasOutcome(outcome -> !(outcome instanceof Outcome.Unknown));
+  private record SessionKey(ClientId clientId, long sequence, OperatorCommand command) {
+    SessionKey(Payload.OperatorChange change) {
+      this(change.id().clientId(), change.id().sequence(), change.command());
     }
   }
 
-  private record Match(Operation operation, Effect effect) {}
+  /** All attempts at one change. The key of an anonymous one is its only call. */
+  private record Operation(Object key, OperatorCommand command, List<Call> calls) {
+    boolean hasOutcome(Predicate<Outcome> condition) {
+      return calls.stream().anyMatch(call -> call.isDone() && condition.test(call.getOutcome()));
+    }
+  }
+
+  /** A read that was submitted after a change at {@code minIndex} had been acknowledged. */
+  private record Read(Call call, long minIndex) {}
+
+  /** An entry that raised the revision, with the settings after it. */
+  private record Revision(long index, Payload payload, Map<Setting, Integer> settings) {}
 
   private final Membership membership;
-
-  /** By ticket, or by call for a change whose gateway gets the ticket. */
   private final Map<Object, Operation> operations = new LinkedHashMap<>();
+  private final List<Read> reads = new ArrayList<>();
 
   OperatorMonitor(Membership membership) {
     this.membership = membership;
   }
 
-  void observeSubmission(Request request, Call call, long nowNanos) {
-    Request change = request instanceof Request.ExecuteChange execute ? execute.change() : request;
-    if (change instanceof Request.Change submitted) {
-      operations
-          .computeIfAbsent(
-              getKey(request, call), _ -> new Operation(listEffects(submitted), nowNanos))
-          .calls
-          .add(call);
-    }
-  }
-
-  void observeAnswer(Request request, Call call, Outcome outcome, long submitNanos, long nowNanos) {
-    if (request instanceof Request.PrepareChange prepare
-        && outcome instanceof Outcome.TicketIssued issued) {
-      operations.put(issued.ticket(), new Operation(listEffects(prepare.change()), submitNanos));
-    } else if (request instanceof Request.Administration) {
-      Operation operation = operations.get(getKey(request, call));
-      if (operation != null) {
-        operation.firstAnswerNanos = Math.min(operation.firstAnswerNanos, nowNanos);
+  void observeSubmission(Request request, Call call) {
+    switch (request) {
+      case Request.ExecuteChange(Payload.OperatorChange change) ->
+          addAttempt(new SessionKey(change), change.command(), call);
+      case Request.AnonymousChange change -> addAttempt(call, change.command(), call);
+      case Request.Change change -> {
+        try {
+          addAttempt(call, change.createCommand(membership, 0), call);
+        } catch (IllegalArgumentException invalid) {
+          // No entry may have it.
+        }
       }
+      case Request.ReadPolicy _ ->
+          reads.add(new Read(call, listCompletedIndexes().stream().reduce(0L, Math::max)));
+      default -> {}
     }
   }
 
-  void checkEntries(List<AppliedEntry> records) {
-    List<Match> matches = new ArrayList<>();
-    for (int offset = 0; offset < records.size(); offset++) {
-      Effect effect = findEffect(records, offset);
-      if (effect != null) {
-        matches.add(new Match(matchEntry(records.get(offset).entry(), effect, matches), effect));
+  /** {@code isDiscarded} tells the indexes whose entries a recovery may have discarded. */
+  void checkEntries(List<AppliedEntry> records, LongPredicate isDiscarded) {
+    List<Revision> revisions = new ArrayList<>();
+    List<Operation> unmatched = new ArrayList<>(operations.values());
+    Map<Setting, Integer> settings = new EnumMap<>(Setting.class);
+    boolean recovered = false;
+    for (AppliedEntry record : records) {
+      long index = record.entry().getIndex();
+      Payload payload = record.entry().decodePayload();
+      recovered |= payload instanceof Payload.Recovery;
+      if (payload instanceof Payload.InitialSettings initial) {
+        initial.values().forEach(settings::putIfAbsent);
+      } else if (payload instanceof Payload.OperatorChange change
+          && ChangeResult.decodeResult(record.result()).tookEffectAt(index)) {
+        unmatched.remove(matchEntry(index, change, unmatched, recovered));
+        checkRevision(index, change, revisions);
+        if (change.command() instanceof OperatorCommand.SetPolicy policy) {
+          settings.putAll(policy.values());
+        }
+      } else {
+        continue;
       }
+      revisions.add(new Revision(index, payload, Map.copyOf(settings)));
+    }
+    for (long index : listCompletedIndexes()) {
+      require(
+          isDiscarded.test(index) || revisions.stream().anyMatch(entry -> entry.index() == index),
+          "a change was acknowledged at index %d, where none took effect".formatted(index));
+    }
+    if (!recovered) {
+      reads.forEach(read -> checkRead(read, revisions));
     }
   }
 
-  private Operation matchEntry(LogEntry entry, Effect effect, List<Match> matches) {
-    long undoneSubmitNanos =
-        matches.stream()
-            .filter(
-                match ->
-                    match.effect().subject().equals(effect.subject())
-                        && !match.effect().equals(effect)
-                        && !match.operation().isUndecided())
-            .mapToLong(match -> match.operation().submitNanos)
-            .max()
-            .orElse(0);
+  private void addAttempt(Object key, OperatorCommand command, Call call) {
+    operations
+        .computeIfAbsent(key, _ -> new Operation(key, command, new ArrayList<>()))
+        .calls()
+        .add(call);
+  }
+
+  private List<Long> listCompletedIndexes() {
     return operations.values().stream()
+        .flatMap(operation -> operation.calls().stream())
+        .filter(call -> call.isDone() && call.getOutcome() instanceof Outcome.Completed)
+        .map(call -> call.getResponse().getIndex())
+        .toList();
+  }
+
+  /** After a recovery, an entry may have another index than the one that was acknowledged. */
+  private static Operation matchEntry(
+      long index, Payload.OperatorChange change, List<Operation> unmatched, boolean recovered) {
+    Predicate<Outcome> confirms =
+        outcome -> outcome instanceof Outcome.Completed completed && completed.index() == index;
+    Predicate<Outcome> contradicts =
+        outcome ->
+            outcome instanceof Outcome.Refused
+                || outcome instanceof Outcome.RevisionMismatch
+                || (outcome instanceof Outcome.Completed && !confirms.test(outcome) && !recovered);
+    return unmatched.stream()
         .filter(
             operation ->
-                operation.effects.contains(effect)
-                    && !matches.contains(new Match(operation, effect))
-                    && (operation.isCompletedAt(entry.getIndex()) || operation.isUndecided())
-                    && operation.firstAnswerNanos >= undoneSubmitNanos)
-        .min(
-            Comparator.comparing(Operation::isUndecided)
-                .thenComparingLong(operation -> operation.firstAnswerNanos))
+                operation.key() instanceof SessionKey key
+                    ? key.equals(new SessionKey(change))
+                    : omitOpening(operation.command()).equals(omitOpening(change.command())))
+        .filter(operation -> !operation.hasOutcome(contradicts))
+        .max(
+            Comparator.comparing((Operation operation) -> operation.hasOutcome(confirms))
+                .thenComparing(operation -> operation.key() instanceof SessionKey))
         .orElseThrow(
             () ->
-                new InvariantViolation(
-                    InvariantViolation.Kind.OPERATOR_REQUEST_REPLAYED,
-                    "entry %s with %s repeats a request, follows its refusal, or undoes a later one"
-                        .formatted(entry, effect)));
+                createViolation(
+                    "%s at index %d repeats a request, or contradicts its answer"
+                        .formatted(change, index)));
   }
 
-  private static Object getKey(Request request, Call call) {
-    return request instanceof Request.ExecuteChange execute ? execute.ticket() : call;
+  /** The opening of an anonymous announcement depends on its gateway's wall clock. */
+  private static OperatorCommand omitOpening(OperatorCommand command) {
+    return command instanceof OperatorCommand.AnnounceSale sale
+        ? new OperatorCommand.AnnounceSale(sale.replica(), 0)
+        : command;
   }
 
-  private List<Effect> listEffects(Request.Change change) {
-    return switch (change) {
-      case Request.MoveLeader(int target) -> List.of(new Effect("leader", target));
-      case Request.ChangePolicy policy ->
-          policy.values().entrySet().stream()
-              .map(entry -> new Effect(entry.getKey().name(), entry.getValue()))
-              .toList();
-      case Request.AnnounceSale sale -> List.of(createSaleEffect(sale.replica(), true));
-      case Request.CancelAnnouncements(int replica) -> List.of(createSaleEffect(replica, false));
-      case Request.Recover _ -> List.of();
+  private static void checkRevision(
+      long index, Payload.OperatorChange change, List<Revision> revisions) {
+    if (change.expectedRevision() != Payload.OperatorChange.ANY_REVISION) {
+      require(
+          revisions.stream()
+              .skip(change.expectedRevision())
+              .noneMatch(
+                  revision ->
+                      revision.payload() instanceof Payload.OperatorChange other
+                          && canUndo(change.command(), other.command())),
+          "%s at index %d undoes a change after its expected revision".formatted(change, index));
+    }
+  }
+
+  private static boolean canUndo(OperatorCommand command, OperatorCommand other) {
+    return switch (command) {
+      case OperatorCommand.AnnounceSale sale ->
+          other.equals(new OperatorCommand.CancelAnnouncements(sale.replica()));
+      case OperatorCommand.CancelAnnouncements(int replica) ->
+          other instanceof OperatorCommand.AnnounceSale sale && sale.replica() == replica;
+      default -> !Collections.disjoint(getSettings(command), getSettings(other));
     };
   }
 
-  private @Nullable Effect findEffect(List<AppliedEntry> records, int offset) {
-    LogEntry entry = records.get(offset).entry();
-    return switch (entry.decodePayload()) {
-      // No request causes the entry that records an edit of the files.
-      case Payload.PolicyChange change when change.ticket() == null -> null;
-      case Payload.PolicyChange change -> new Effect(change.setting().name(), change.value());
-      case Payload.OperatorAction action ->
-          switch (action.kind()) {
-            // The handoff entry and the target's first entry follow a move that has taken effect.
-            case MOVE_LEADER ->
-                offset + 2 < records.size()
-                        && records.get(offset + 2).entry().getTerm() == entry.getTerm()
-                    ? new Effect("leader", action.replica())
-                    : null;
-            case KEEP_LEADER -> new Effect("leader", action.replica());
-            case ANNOUNCE_SALE -> createSaleEffect(action.replica(), true);
-            case CANCEL_ANNOUNCEMENTS -> createSaleEffect(action.replica(), false);
-            case REFUSE_REQUEST -> null;
-          };
-      default -> null;
+  private static Set<Setting> getSettings(OperatorCommand command) {
+    return switch (command) {
+      case OperatorCommand.SetPolicy policy -> policy.values().keySet();
+      case OperatorCommand.MoveLeader _ -> Set.of(Setting.PINNED_LEADERS);
+      default -> Set.of();
     };
   }
 
-  private Effect createSaleEffect(int replica, boolean announced) {
-    return new Effect("sale in " + membership.getRegion(replica), announced ? 1 : 0);
+  private static void checkRead(Read read, List<Revision> revisions) {
+    if (read.call().isDone() && read.call().getOutcome() instanceof Outcome.PolicyRead policy) {
+      int offset = (int) policy.revision() - 1;
+      require(
+          offset >= 0
+              && offset < revisions.size()
+              && revisions.get(offset).index() >= read.minIndex()
+              && revisions.get(offset).settings().equals(policy.settings()),
+          "%s differs from the log, or lacks the change at index %d"
+              .formatted(policy, read.minIndex()));
+    }
+  }
+
+  private static void require(boolean condition, String violation) {
+    if (!condition) {
+      throw createViolation(violation);
+    }
+  }
+
+  private static InvariantViolation createViolation(String message) {
+    return new InvariantViolation(InvariantViolation.Kind.OPERATOR_REQUEST_REPLAYED, message);
   }
 }

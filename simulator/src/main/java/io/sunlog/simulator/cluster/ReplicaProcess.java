@@ -312,19 +312,6 @@ final class ReplicaProcess implements Effects {
   }
 
   @Override
-  public void refreshSettings(Runnable callback) {
-    scheduleAction(
-        0,
-        () ->
-            replica.submitControlRequest(
-                Request.ReportSettings.create(host.getConfiguredPolicy())
-                    .withModifiedMillis(
-                        readClocks().wallTimeMillis() - host.getConfigurationAgeMillis()),
-                _ -> callback.run(),
-                readClocks()));
-  }
-
-  @Override
   public void reportEvent(ProtocolEvent event, String detail) {
     environment.publishEvent(
         new ObservedEvent(self, event, detail, environment.scheduler.getNowNanos()));
@@ -336,7 +323,7 @@ final class ReplicaProcess implements Effects {
     return value.toString().replaceAll("\\[[BIJ]@\\p{XDigit}+", "bytes");
   }
 
-  private ClockReading readClocks() {
+  ClockReading readClocks() {
     return host.getClock().readClocks(clockOrigin);
   }
 

@@ -9,9 +9,12 @@ import io.sunlog.checker.Violation;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.ClientId;
 import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
@@ -28,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -262,6 +266,23 @@ public final class SimulatedCluster {
     return call;
   }
 
+  /** Returns the first write of {@code clientId}. An announcement is dated by a running replica. */
+  public Request.ExecuteChange createChange(
+      Request.Change change, ClientId clientId, long expectedRevision) {
+    long wallTimeMillis =
+        replicas.stream()
+            .map(SimulatedReplica::getProcess)
+            .filter(Objects::nonNull)
+            .mapToLong(process -> process.readClocks().wallTimeMillis())
+            .findFirst()
+            .orElse(0);
+    return new Request.ExecuteChange(
+        new Payload.OperatorChange(
+            new WriteId(clientId, 1, 0),
+            expectedRevision,
+            change.createCommand(getMembership(), wallTimeMillis)));
+  }
+
   /** Submits a request outside the history, such as {@link Request.MoveLeader}. */
   public Call submitRequest(int gateway, Request request) {
     return sendRequest(defaultCaller, gateway, request);
@@ -274,15 +295,13 @@ public final class SimulatedCluster {
       process.issueClockToken(caller.createTokenReceiver(gateway));
       Request timedRequest = caller.addCallerTime(gateway, request);
       Consumer<Outcome> checkLease = createLeaseCheck(caller, gateway, timedRequest);
-      long submitNanos = getNowNanos();
-      operators.observeSubmission(request, call, submitNanos);
+      operators.observeSubmission(request, call);
       process.submitRequest(
           timedRequest,
           outcome -> {
             checkLease.accept(outcome);
             Response response = translator.translateOutcome(request, outcome).build();
             environment.addToDigest(response.getIndex());
-            operators.observeAnswer(request, call, outcome, submitNanos, getNowNanos());
             writeResults.observeOutcome(request, outcome, environment.logs.getCommitIndex());
             call.complete(outcome, response, getNowNanos());
           });
@@ -340,7 +359,7 @@ public final class SimulatedCluster {
   /** Checks all recorded calls against the applied entries, and throws at a violation. */
   public CheckResult checkHistory() {
     waitForAnsweredEntries();
-    operators.checkEntries(getAppliedEntries());
+    operators.checkEntries(getAppliedEntries(), environment.logs::isDiscarded);
     writeResults.checkResults(getAppliedEntries(), environment.logs::isDiscarded);
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
     var entries = getAppliedEntries().stream().map(feed::translateEntry).toList();

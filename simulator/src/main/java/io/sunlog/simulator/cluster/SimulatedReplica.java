@@ -41,7 +41,6 @@ public final class SimulatedReplica {
   private @Nullable ReplicaProcess process;
   private @Nullable String stopReason;
   private @Nullable TuningPolicy configuredPolicy;
-  private long editNanos;
   private Instant storageTime = Instant.EPOCH;
   private long minDiskLatencyNanos;
   private long diskLatencySpreadNanos;
@@ -72,24 +71,6 @@ public final class SimulatedReplica {
    */
   public void setConfiguredPolicy(TuningPolicy policy) {
     configuredPolicy = policy;
-    editNanos = environment.scheduler.getNowNanos();
-  }
-
-  /** Changes the configuration file's apparent age, as a {@code step} of the wall clock does. */
-  public void stepConfigurationClock(Duration step) {
-    editNanos -= step.toNanos();
-  }
-
-  /** Makes the running process read its configuration file, as a server's poll does. */
-  public void reloadSettings() {
-    getRunningProcess().refreshSettings(() -> {});
-  }
-
-  /** Returns the age of the configuration file. The file that all replicas share has age 0. */
-  long getConfigurationAgeMillis() {
-    return configuredPolicy == null
-        ? 0
-        : Duration.ofNanos(environment.scheduler.getNowNanos() - editNanos).toMillis();
   }
 
   TuningPolicy getConfiguredPolicy() {

@@ -7,7 +7,9 @@ import io.sunlog.core.log.GrantTable;
 import io.sunlog.core.log.IntentId;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.log.WriteId;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.message.DiskReport;
 import io.sunlog.core.message.Message;
@@ -25,6 +27,7 @@ import io.sunlog.inventory.Section;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Small well-formed values for the seeds. */
@@ -49,7 +52,20 @@ public final class SampleData {
             new Payload.Handoff(1, 2),
             new Payload.NoOp(1),
             new Payload.Rejoin(2, 4),
-            new Payload.PolicyChange(TuningPolicy.Setting.CONTROLLER_ENABLED, 1, 0, null),
+            new Payload.InitialSettings(Map.of(TuningPolicy.Setting.CONTROLLER_ENABLED, 1)),
+            new Payload.OperatorChange(
+                new WriteId(new ClientId(1, 2), 1, 0),
+                1,
+                new OperatorCommand.SetPolicy(Map.of(TuningPolicy.Setting.PINNED_LEADERS, 2))),
+            new Payload.OperatorChange(
+                new WriteId(new ClientId(1, 2), 2, 1),
+                2,
+                new OperatorCommand.MoveLeader(1),
+                "objection"),
+            new Payload.OperatorChange(
+                new WriteId(new ClientId(1, 2), 3, 1),
+                2,
+                new OperatorCommand.AnnounceSale(0, 5000)),
             GRANT,
             new Payload.ActivateGrant(9),
             new Payload.Retention(2),

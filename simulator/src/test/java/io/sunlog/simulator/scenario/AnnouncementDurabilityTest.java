@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.log.Payload.OperatorChange.ANY_REVISION;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofNanos;
@@ -10,35 +11,30 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
+import io.sunlog.core.log.OperatorCommand;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.tuning.Controller;
-import io.sunlog.node.storage.FileSystem;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An acknowledged announcement keeps its opening time through restarts and clock faults. */
+/** An acknowledged announcement keeps its UTC time through restarts and clock faults. */
 class AnnouncementDurabilityTest extends Scenario {
-  /** A file's version follows its first record's length, checksum and magic number. */
-  private static final int VERSION_OFFSET = 3 * Integer.BYTES;
 
   private long openingNanos;
 
   @BeforeEach
   void useAdaptiveController() {
-    builder.setControllerFactory(AdaptiveController::new);
+    builder.setControllerFactory(AdaptiveController::new).synchronizeWallClocks();
   }
 
   @Test
   void announcementAndCancellationSurviveRestartOfAllReplicas() {
-    builder.synchronizeWallClocks();
     startCluster();
     awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofSeconds(40))));
     awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(LONDON_1, 30_000)));
@@ -74,108 +70,37 @@ class AnnouncementDurabilityTest extends Scenario {
     assertOpeningIsUnchanged();
   }
 
-  @Test
-  void rollingRestartWithWrongWallClocksKeepsOpening() {
+  /** OTHER-8: a wrong clock neither shifts nor deletes the logged time. */
+  @ParameterizedTest
+  @ValueSource(ints = {-120, 2, 120})
+  void restartOfAllWithWrongWallClocksKeepsOpening(int stepMinutes) {
     startCluster();
     awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
+    restartWithClockStep(ofMinutes(stepMinutes), getAllReplicas());
+    awaitOk(cluster.submitRequest(SEOUL, new Request.CancelAnnouncements(LONDON_1)));
 
-    for (int replica : getAllReplicas()) {
-      getReplica(replica).restartProcess();
-      cluster.runFor(ofSeconds(2));
-    }
-
-    cluster.awaitReady();
-    assertOpeningIsUnchanged();
-  }
-
-  /** Only the wall clocks measure an outage of all replicas. */
-  @Test
-  @ExpectedToFail(value = "OTHER-8", withExceptions = AssertionError.class)
-  void restartOfAllWithWrongWallClocksKeepsOpening() {
-    startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
-
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    healCluster();
+    restartWithClockStep(ofMinutes(-stepMinutes), getAllReplicas());
 
     assertOpeningIsUnchanged();
   }
 
   @Test
-  void restartOfAllKeepsOpeningIfMostWallClocksWereSetBeforeIt() {
-    builder.synchronizeWallClocks();
+  void wrongWallClocksOfAllFollowersKeepOpening() {
     startCluster();
     awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
+
     for (int replica : getReplicasExcept(TOKYO_1)) {
-      getReplica(replica).killProcess();
-      getReplica(replica).stepClocks(ofMinutes(2), Duration.ZERO);
-      getReplica(replica).startProcess();
-      cluster.runFor(ofSeconds(5));
+      restartWithClockStep(ofMinutes(2), replica);
     }
-
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    healCluster();
 
     assertOpeningIsUnchanged();
   }
 
   @Test
-  void openedSaleDoesNotReturnIfTheWallClocksWereSetBackBeforeARestartOfAll() {
-    builder.synchronizeWallClocks();
+  void waitBeforeExecutionKeepsOpening() {
     startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofSeconds(45))));
-    for (int replica : getReplicasExcept(TOKYO_1)) {
-      getReplica(replica).killProcess();
-      getReplica(replica).stepClocks(ofMinutes(-2), Duration.ZERO);
-      getReplica(replica).startProcess();
-      cluster.runFor(ofSeconds(7));
-    }
-
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    healCluster();
-
-    assertThat(listSales()).noneMatch(sale -> sale.opensInSeconds() > 0);
-  }
-
-  /** e15b2a44 calls the entry malformed, unless a file's header has a version that it refuses. */
-  @Test
-  void directoryWithAnAnnouncementHasAFileOfFormat3() throws IOException {
-    startCluster();
-
-    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
-
-    FileSystem fileSystem = getReplica(TOKYO_1).copyDisk();
-    List<Integer> versions = new ArrayList<>();
-    for (String name : fileSystem.listFiles()) {
-      if (name.matches("identity|file-ids|log-[0-9a-f]+")) {
-        try (FileSystem.File file = fileSystem.openFile(name)) {
-          ByteBuffer version = ByteBuffer.allocate(Integer.BYTES);
-          file.read(version, VERSION_OFFSET);
-          versions.add(version.getInt(0));
-        }
-      }
-    }
-    assertThat(versions).contains(3);
-  }
-
-  @Test
-  void slewOfLeadersClockKeepsOpening() {
-    startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
-    cluster.runFor(ofSeconds(1));
-
-    getReplica(TOKYO_1).slewBootClock(11.0 / 12);
-    cluster.runFor(ofSeconds(20));
-
-    assertOpeningIsUnchanged();
-  }
-
-  @Test
-  void waitForTicketAndForExecutionKeepsOpening() {
-    startCluster();
-    network.isolateReplicas(LONDON_1);
-    cluster.scheduleAction(ofSeconds(2), network::healAllLinks);
-    Request prepared = prepareChange(LONDON_1, createAnnouncement(ofMinutes(5)));
+    Request prepared = prepareChange(LONDON_1, new Request.AnnounceSale(VIRGINIA_1, 300_000));
+    openingNanos = cluster.getNowNanos() + ofMinutes(5).toNanos();
     cluster.runFor(ofSeconds(3));
 
     awaitOk(cluster.submitRequest(SEOUL, prepared));
@@ -184,9 +109,41 @@ class AnnouncementDurabilityTest extends Scenario {
   }
 
   @Test
+  void openingFarFromTheLeadersClockIsRefused() {
+    startCluster();
+    var sale =
+        (OperatorCommand.AnnounceSale)
+            prepareChange(SEOUL, createAnnouncement(ofMinutes(5))).change().command();
+
+    for (int days : new int[] {-32, 32}) {
+      var distant =
+          new OperatorCommand.AnnounceSale(
+              sale.replica(), sale.openingMillis() + Duration.ofDays(days).toMillis());
+      assertRefused(
+          cluster.submitRequest(SEOUL, new Request.AnonymousChange(distant, ANY_REVISION)),
+          "within 30 days");
+    }
+    assertThat(listSales()).isEmpty();
+  }
+
+  @Test
+  void slewOfLeadersClockLeavesTheOpeningForItsSuccessor() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(5))));
+    cluster.runFor(ofSeconds(1));
+
+    getReplica(TOKYO_1).slewBootClock(11.0 / 12);
+    cluster.runFor(ofSeconds(20));
+    moveLeader(TOKYO_2);
+
+    assertOpeningIsUnchanged();
+  }
+
+  @Test
   void limitCountsNeitherPastNorReplacedSales() {
     startCluster();
     awaitOk(cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(TOKYO_1, 0)));
+    cluster.runFor(ofMillis(Controller.SALE_HOLD_MILLIS));
     for (int sale = 1; sale <= Controller.MAX_ANNOUNCEMENT_COUNT; sale++) {
       awaitOk(cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(SEOUL, sale * 600_000L)));
     }
@@ -196,6 +153,12 @@ class AnnouncementDurabilityTest extends Scenario {
         cluster.submitRequest(TOKYO_1, new Request.AnnounceSale(LONDON_1, 60_000)), "at most 64");
 
     assertThat(listSales()).hasSize(Controller.MAX_ANNOUNCEMENT_COUNT);
+  }
+
+  private void restartWithClockStep(Duration step, int... replicas) {
+    applyToReplicas(SimulatedReplica::killProcess, replicas);
+    applyToReplicas(replica -> replica.stepClocks(step, Duration.ZERO), replicas);
+    healCluster();
   }
 
   private Request.Change createAnnouncement(Duration delay) {

@@ -21,7 +21,6 @@ import io.sunlog.core.message.Message.Heartbeat;
 import io.sunlog.core.message.Message.HeartbeatReply;
 import io.sunlog.core.message.Message.VoteReply;
 import io.sunlog.core.message.Message.VoteRequest;
-import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
@@ -104,7 +103,7 @@ class BlockLevelRollbackTest extends RollbackScenario {
     getReplica(SEOUL).startProcess();
     assertWritesResume(SEOUL);
     cluster.runFor(ofSeconds(1));
-    awaitOk(cluster.submitRequest(SEOUL, new MoveLeader(SEOUL)));
+    awaitMove(SEOUL, SEOUL);
 
     network.healAllLinks();
 
@@ -143,7 +142,7 @@ class BlockLevelRollbackTest extends RollbackScenario {
       pollUntil("four snapshots each", () -> getEvents(SNAPSHOT_SAVED).size() > 4 * REPLICA_COUNT);
       stopLoad();
       // The appends of a successor name no index at which the logs differ.
-      awaitOk(cluster.submitRequest(LONDON_1, new MoveLeader(LONDON_1)));
+      awaitMove(LONDON_1, LONDON_1);
     }
     applyToReplicas(SimulatedReplica::expectFailure, TOKYO_1, TOKYO_2);
     long saleTerm = cluster.getStatus(TOKYO_1).term();

@@ -91,17 +91,17 @@ class ControllerTest extends Scenario {
 
   @Test
   void announcementSurvivesHandoffAndElectionAndCanBeCancelled() {
-    builder.setControllerFactory(AdaptiveController::new);
+    builder.setControllerFactory(AdaptiveController::new).synchronizeWallClocks();
     startCluster();
     long openingNanos = cluster.getNowNanos() + ofSeconds(20).toNanos();
     awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(VIRGINIA_1, 20_000)));
     awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(FRANKFURT_2, 12_000)));
     awaitOk(cluster.submitRequest(SEOUL, new Request.CancelAnnouncements(FRANKFURT_2)));
-    awaitOk(cluster.submitRequest(SEOUL, new Request.MoveLeader(LONDON_1)));
+    awaitMove(SEOUL, LONDON_1);
     getReplica(LONDON_1).losePower();
     awaitElection();
     cluster.runFor(ofSeconds(1));
-    awaitOk(cluster.submitRequest(SEOUL, new Request.MoveLeader(TOKYO_2)));
+    awaitMove(SEOUL, TOKYO_2);
 
     cluster.runFor(ofNanos(openingNanos - cluster.getNowNanos()).minusMillis(2200));
     assertThat(cluster.findLeader()).isEqualTo(TOKYO_2);
@@ -112,7 +112,7 @@ class ControllerTest extends Scenario {
 
   @Test
   void announcementIsTimedFromItsArrivalAtTheGateway() {
-    builder.setControllerFactory(AdaptiveController::new);
+    builder.setControllerFactory(AdaptiveController::new).synchronizeWallClocks();
     startCluster();
     cluster.submitRequest(FRANKFURT_1, new Request.AnnounceSale(VIRGINIA_1, 20_000));
     cluster.runFor(ofSeconds(1));
@@ -130,7 +130,7 @@ class ControllerTest extends Scenario {
     startCluster();
     TuningPolicy pins =
         new TuningPolicy(false, ReplicaSets.of(LONDON_1), 5, ReadStrategy.QUORUM, true, true);
-    for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
+    for (TuningPolicy.Setting setting : TuningPolicy.Setting.CLUSTER_WIDE) {
       awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(setting, pins.getValue(setting))));
     }
     pollUntil("the pinned leader", () -> cluster.findLeader() == LONDON_1);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExcludedLeaderTest extends Scenario {
   @BeforeEach
   void startAdaptiveCluster() {
-    builder.setControllerFactory(AdaptiveController::new);
+    builder.setControllerFactory(AdaptiveController::new).synchronizeWallClocks();
     startCluster();
   }
 

@@ -121,11 +121,12 @@ class FullBacklogTest extends LivenessScenario {
     List<Envelope> catchUpRequests =
         recordMessages(isTo(FRANKFURT_1).and(hasType(Message.CatchUpRequest.class)));
 
+    // The handoff follows these writes, when the move has committed.
+    cluster.submitRequest(TOKYO_1, move);
     for (int recordIndex = 0; recordIndex < 28; recordIndex++) {
       submitWrite(TOKYO_1, InventoryRequests.appendRecord(4000));
       cluster.runFor(ofMillis(1));
     }
-    cluster.submitRequest(TOKYO_1, move);
     cluster.runFor(ofSeconds(3));
 
     assertThat(catchUpRequests).isEmpty();

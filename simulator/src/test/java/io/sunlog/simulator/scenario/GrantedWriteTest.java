@@ -200,12 +200,15 @@ class GrantedWriteTest extends GrantScenario {
   }
 
   @Test
-  void turningRegionalLeasesOffRevokesGrants() {
+  void pinOfTheReadStrategyRevokesGrants() {
     startClusterWithGrant();
 
     awaitOk(
         cluster.submitRequest(
-            TOKYO_1, new ChangePolicy(TuningPolicy.Setting.REGIONAL_LEASES_ENABLED, 0)));
+            TOKYO_1,
+            new ChangePolicy(
+                TuningPolicy.Setting.PINNED_READ_STRATEGY,
+                TuningPolicy.encodeReadStrategy(ReadStrategy.LEADER))));
     cluster.runFor(ofMillis(500));
 
     assertThat(getEvents(GRANT_RELEASED)).hasSize(1);

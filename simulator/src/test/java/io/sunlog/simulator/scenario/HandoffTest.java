@@ -95,7 +95,7 @@ class HandoffTest extends Scenario {
     assertWritesResume(getReplicasExcept(LONDON_1));
     assertThat(getEvents(HANDOFF_STARTED)).hasSize(1);
     assertThat(getEvents(ELECTION_WON)).hasSize(1);
-    assertRefused(move, "london-1 is not connected");
+    awaitOk(move);
     healAndCheckHistory();
   }
 
@@ -156,8 +156,8 @@ class HandoffTest extends Scenario {
     Duration usualLatency = sellSeat(VIRGINIA_1, SEAT + 1).getLatency();
     var move = prepareChange(TOKYO_1, new MoveLeader(VIRGINIA_1));
     Call write = submitOrder(VIRGINIA_1, SEAT);
-    // It reaches the leader after 74 ms, and commits 33 ms later.
-    cluster.runFor(ofMillis(85));
+    // It reaches the leader after 74 ms, and commits 33 ms later. The handoff is at 85 ms.
+    cluster.runFor(ofMillis(85 - 33));
 
     cluster.submitRequest(TOKYO_1, move);
 

@@ -141,7 +141,7 @@ class InterruptedRecoveryTest extends Scenario {
   void resentConfirmationSucceedsAndStartsNoSecondRecovery() {
     startCluster();
     replaceDisks(LOST_REPLICAS);
-    Request recovery = prepareChange(LONDON_1, new Recover(true));
+    Request recovery = prepareRecovery(LONDON_1, new Recover(true));
     awaitOk(cluster.submitRequest(LONDON_1, recovery));
     cluster.runFor(ofSeconds(8));
     awaitOk(cluster.submitRequest(SEOUL, recovery));

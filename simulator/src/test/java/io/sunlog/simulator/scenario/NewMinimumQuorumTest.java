@@ -9,17 +9,18 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message.AppendAccepted;
-import io.sunlog.core.request.Request.MoveLeader;
-import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** {@code min_replication_quorum: 4} takes effect in a cluster whose {@code w} is still 3. */
 class NewMinimumQuorumTest extends Scenario {
-  private static final TuningPolicy MINIMUM_OF_FOUR =
-      TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.MIN_REPLICATION_QUORUM, 4);
+  private static final Map<Setting, Integer> MINIMUM_OF_FOUR =
+      Map.of(Setting.MIN_REPLICATION_QUORUM, 4);
 
   @Test
   void threeReplicasAcknowledgeNoSaleWhileTheOthersLag() {
@@ -35,7 +36,7 @@ class NewMinimumQuorumTest extends Scenario {
   @Test
   void minimumAppliesWhileHigherPinCannot() {
     restartWithPolicy(
-        MINIMUM_OF_FOUR.withValue(TuningPolicy.Setting.PINNED_REPLICATION_QUORUM, 7),
+        Map.of(Setting.MIN_REPLICATION_QUORUM, 4, Setting.PINNED_REPLICATION_QUORUM, 7),
         FRANKFURT_1,
         FRANKFURT_2,
         LONDON_1);
@@ -46,31 +47,46 @@ class NewMinimumQuorumTest extends Scenario {
     healAndCheckHistory();
   }
 
-  /** Such a command would commit with the leader's first entry, on three replicas. */
+  /** Such a command would commit with the change, on three replicas. */
   @Test
   void leaderAppendsNoCommandBeforeItHasRaisedTheQuorum() {
     startCluster();
-    builder.setPolicy(MINIMUM_OF_FOUR);
-    getReplica(TOKYO_2).restartProcess();
-    cluster.runFor(ofSeconds(3));
-    cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2));
-    cluster.awaitEvent(HANDOFF_COMPLETED);
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     Rule acknowledgements = network.dropMessages(hasType(AppendAccepted.class));
-    Call order = submitOrder(TOKYO_2, SEAT);
-    cluster.runFor(ofMillis(200));
+    cluster.submitRequest(TOKYO_1, new ChangePolicy(MINIMUM_OF_FOUR));
+    cluster.runFor(ofMillis(10));
 
+    Call order = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(200));
     acknowledgements.releaseMessages();
 
     assertThat(cluster.awaitCall(order).isOk()).isFalse();
     healAndCheckHistory();
   }
 
-  private void restartWithPolicy(TuningPolicy policy, int... laggingReplicas) {
+  /** Such a command would commit with the successor's first entry, on three replicas. */
+  @Test
+  void successorAppendsNoCommandBeforeItHasAppliedTheChange() {
+    startCluster();
+    Rule acknowledgements = network.dropMessages(hasType(AppendAccepted.class));
+    cluster.submitRequest(TOKYO_1, new ChangePolicy(MINIMUM_OF_FOUR));
+    controller.setLeader(TOKYO_2);
+    cluster.awaitEvent(HANDOFF_COMPLETED);
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+
+    Call order = submitOrder(TOKYO_2, SEAT);
+    cluster.runFor(ofMillis(200));
+    acknowledgements.releaseMessages();
+
+    assertThat(cluster.awaitCall(order).isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  private void restartWithPolicy(Map<Setting, Integer> values, int... laggingReplicas) {
     startCluster();
     network.dropMessages(isTo(laggingReplicas).and(carriesEntry(_ -> true)));
     sellSeat(TOKYO_1, SEAT);
-    builder.setPolicy(policy);
+    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(values)));
     applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
     awaitElection();
   }

@@ -11,7 +11,6 @@ import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.AppendAccepted;
 import io.sunlog.core.message.Message.ProbeReply;
 import io.sunlog.core.message.Message.Propose;
-import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -81,7 +80,7 @@ class PacingTest extends Scenario {
     cluster.runFor(WRITE_INTERVAL);
     sellSeat(TOKYO_1, SEAT + 1);
 
-    awaitOk(cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1)));
+    awaitMove(TOKYO_1, FRANKFURT_1);
 
     assertThat(cluster.awaitReady()).isEqualTo(FRANKFURT_1);
   }

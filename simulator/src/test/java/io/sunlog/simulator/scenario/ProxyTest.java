@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message.Propose;
 import io.sunlog.core.message.Message.ProxyBatchMessage;
 import io.sunlog.core.request.Request.ChangePolicy;
-import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -47,7 +46,7 @@ class ProxyTest extends Scenario {
     // The gateway does not reach the target either, so only the proxy can report the completion.
     network.cutLink(LONDON_1, VIRGINIA_1);
 
-    awaitOk(cluster.submitRequest(LONDON_1, new MoveLeader(VIRGINIA_1)));
+    awaitMove(LONDON_1, VIRGINIA_1);
 
     assertThat(cluster.findLeader()).isEqualTo(VIRGINIA_1);
     assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(VIRGINIA_1);

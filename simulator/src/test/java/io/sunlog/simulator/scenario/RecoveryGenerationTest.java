@@ -92,7 +92,7 @@ class RecoveryGenerationTest extends Scenario {
   void recoveryIsAcknowledgedOnlyOnceThreeFeedsHaveItsEntry() {
     startCluster();
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
-    var recovery = prepareChange(LONDON_1, new Recover(true));
+    var recovery = prepareRecovery(LONDON_1, new Recover(true));
     network.dropMessages(envelope -> envelope.message() instanceof Message.FeedChunk);
 
     assertThat(cluster.awaitCall(cluster.submitRequest(LONDON_1, recovery)).isOk()).isFalse();

@@ -13,9 +13,13 @@ import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.quorum.QuorumConfiguration;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.Change;
+import io.sunlog.core.request.Request.ConfirmRecovery;
 import io.sunlog.core.request.Request.ExecuteChange;
+import io.sunlog.core.request.Request.IssueClientId;
 import io.sunlog.core.request.Request.MoveLeader;
-import io.sunlog.core.request.Request.PrepareChange;
+import io.sunlog.core.request.Request.PrepareRecovery;
+import io.sunlog.core.request.Request.ReadPolicy;
+import io.sunlog.core.request.Request.Recover;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
@@ -124,29 +128,23 @@ abstract class Scenario {
     startProcesses();
     cluster.awaitReady();
     cluster.runFor(ofSeconds(1));
-    long formerIndex = cluster.getStatus(TOKYO_1).lastIndex();
-    Call move = cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_1));
-    // The leader defers the acknowledgement, for which the set-up need not wait.
-    cluster.awaitCondition(
-        "tokyo-1 to apply the move",
-        () -> {
-          ReplicaStatus status = cluster.getStatus(TOKYO_1);
-          return move.isDone()
-              || (status.role() == ReplicaStatus.Role.LEADER
-                  && status.appliedIndex() > formerIndex
-                  && status.appliedIndex() == status.lastIndex());
-        });
+    awaitMove(TOKYO_1, TOKYO_1);
     assertThat(cluster.awaitReady()).isEqualTo(TOKYO_1);
     createEvent();
     cluster.runFor(ofSeconds(1));
-    awaitOk(move);
     scriptStartNanos = cluster.getNowNanos();
   }
 
   void moveLeader(int target) {
     cluster.runFor(ofSeconds(1));
-    awaitOk(cluster.submitRequest(target, new MoveLeader(target)));
+    awaitMove(target, target);
     assertThat(cluster.awaitReady()).isEqualTo(target);
+  }
+
+  /** Moves the leader through {@code gateway}, and waits until {@code target} leads. */
+  void awaitMove(int gateway, int target) {
+    awaitOk(cluster.submitRequest(gateway, new MoveLeader(target)));
+    cluster.awaitCondition("replica " + target + " to lead", () -> cluster.findLeader() == target);
   }
 
   void changeReplicationQuorum(int size) {
@@ -284,10 +282,19 @@ abstract class Scenario {
     return call;
   }
 
-  /** Returns {@code change} with a ticket. Submitting it again is a retry. */
+  /** Returns {@code change} as a client sends it: with an id and the present revision. */
   ExecuteChange prepareChange(int gateway, Change change) {
-    Outcome outcome = awaitOutcome(cluster.submitRequest(gateway, new PrepareChange(change)));
-    return new ExecuteChange(change, ((Outcome.TicketIssued) outcome).ticket());
+    var policy =
+        (Outcome.PolicyRead) awaitOutcome(cluster.submitRequest(gateway, new ReadPolicy()));
+    var issued =
+        (Outcome.ClientIdIssued) awaitOutcome(cluster.submitRequest(gateway, new IssueClientId()));
+    return cluster.createChange(change, issued.clientId(), policy.revision());
+  }
+
+  /** Returns {@code recover} with a token. Submitting it again is a retry. */
+  ConfirmRecovery prepareRecovery(int gateway, Recover recover) {
+    Outcome outcome = awaitOutcome(cluster.submitRequest(gateway, new PrepareRecovery(recover)));
+    return new ConfirmRecovery(recover, ((Outcome.TokenIssued) outcome).token());
   }
 
   Outcome awaitOutcome(Call call) {

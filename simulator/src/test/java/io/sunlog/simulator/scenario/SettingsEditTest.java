@@ -1,369 +1,168 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.CONFIGURED_SETTINGS_IGNORED;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Request.AnnounceSale;
+import io.sunlog.core.log.Payload;
 import io.sunlog.core.request.Request.ChangePolicy;
-import io.sunlog.core.request.Request.MoveLeader;
-import io.sunlog.core.request.Request.ReportSettings;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
-import io.sunlog.simulator.cluster.Call;
-import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Edits of the configuration files, pins and manual moves. */
+/** The configuration files seed the cluster-wide settings, which then live only in the log. */
 class SettingsEditTest extends Scenario {
   private static final Setting QUORUM = Setting.PINNED_REPLICATION_QUORUM;
 
   @Test
-  void rollingEditOfLeaderDoesNotMakeLeadershipAlternate() {
-    builder.setControllerFactory(AdaptiveController::new);
-    editFiles(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1));
+  void filesSeedTheLogOnce() {
+    editFiles(QUORUM, 4);
     startCluster();
+    assertThat(getEvents(CONFIGURED_SETTINGS_IGNORED)).isEmpty();
 
-    editFiles(Setting.PINNED_LEADERS, ReplicaSets.of(FRANKFURT_1));
-    restartReplicas(TOKYO_1);
-    cluster.runFor(ofSeconds(20));
-    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeLessThanOrEqualTo(1);
+    editFiles(QUORUM, 5);
+    restartReplicas(getAllReplicas());
 
-    restartReplicas(getReplicasExcept(TOKYO_1));
-    pollUntil("frankfurt-1 to lead", () -> cluster.findLeader() == FRANKFURT_1);
+    assertPinnedQuorumOfAll(4);
+    assertThat(getReporters(CONFIGURED_SETTINGS_IGNORED)).hasSize(REPLICA_COUNT);
+    assertThat(getEvents(CONFIGURED_SETTINGS_IGNORED))
+        .allMatch(event -> event.detail().contains("for replication_quorum;"));
+    assertThat(cluster.getAppliedEntries())
+        .filteredOn(record -> record.entry().decodePayload() instanceof Payload.InitialSettings)
+        .hasSize(1);
   }
 
   @Test
-  void pinThatAnEditReplacedDoesNotReturn() {
+  void replicasWithDifferentFilesHaveTheFirstLeadersSettings() {
+    startProcesses();
+    for (int replica : getAllReplicas()) {
+      editFile(replica, QUORUM, 3 + replica % 5);
+    }
+    restartReplicas(getAllReplicas());
+
+    assertPinnedQuorumOfAll(3 + cluster.findLeader() % 5);
+  }
+
+  /** Under dated files, the edit's order, the wall clock and the round trip decided this. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, 0, 0",
+    "false, true, 0, 0",
+    "true, true, 0, 0",
+    "false, true, 60, 0",
+    "true, false, -60, 0",
+    "true, false, 0, 400",
+    "false, true, 0, 700"
+  })
+  void pinHoldsOnAnyEditOfAStoppedReplicasFile(
+      boolean editsBefore, boolean editsAfter, int clockStepMinutes, int delayMillis) {
+    builder.synchronizeWallClocks();
     startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
-    editFiles(QUORUM, 4);
-    restartReplicas(getAllReplicas());
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(4);
+    getReplica(LONDON_1).killProcess();
+    if (editsBefore) {
+      editFile(LONDON_1, QUORUM, 4);
+    }
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 5)));
+    if (editsAfter) {
+      editFile(LONDON_1, QUORUM, 6);
+    }
+    getReplica(LONDON_1).stepClocks(ofMinutes(clockStepMinutes), Duration.ZERO);
+    for (int peer : getReplicasExcept(LONDON_1)) {
+      network.delayOneWay(LONDON_1, peer, ofMillis(delayMillis));
+      network.delayOneWay(peer, LONDON_1, ofMillis(delayMillis));
+    }
 
-    editFiles(QUORUM, TuningPolicy.UNPINNED);
-    restartReplicas(getAllReplicas());
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(15));
 
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum())
-        .isEqualTo(TuningPolicy.UNPINNED);
+    assertPinnedQuorumOfAll(5);
     healAndCheckHistory();
   }
 
   @Test
-  void pinDuringRollingEditHoldsUntilALaterEdit() {
+  void pinHoldsOnEditedFilesAfterSnapshotsAndRestartOfAll() {
     builder.setLimits(SmallLimits.LIMITS);
     startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 5)));
     editFiles(QUORUM, 4);
-    restartReplicas(SEOUL, LONDON_1);
-
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
+    getReplica(LONDON_1).wipeDisk();
     startRecordLoad(TOKYO_1, ofMillis(20), 4096);
     cluster.runFor(ofSeconds(3));
     stopLoad();
-
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
-    restartReplicas(getAllReplicas());
-    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
-    editFiles(QUORUM, TuningPolicy.UNPINNED);
-    restartReplicas(getAllReplicas());
-    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum())
-        .isEqualTo(TuningPolicy.UNPINNED);
-  }
-
-  @Test
-  void pinBeforeFirstRestartOfRolloutHolds() {
-    startCluster();
-    editAndReloadFiles(QUORUM, 4);
-
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
-    cluster.runFor(ofSeconds(2));
-    restartReplicas(SEOUL, TOKYO_1);
+    healCluster();
     restartReplicas(getAllReplicas());
 
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(LONDON_1);
+    assertPinnedQuorumOfAll(5);
   }
 
   @Test
-  void pinHoldsOnEditThatOnlyItsGatewayHasJustRead() {
+  void restartedLeaderDoesNotActOnItsFileWhileItReplaysTheLog() {
     startCluster();
-    editFiles(QUORUM, 4);
-
-    cluster.submitRequest(
-        LONDON_1, ReportSettings.create(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(QUORUM, 4)));
-    awaitOk(cluster.submitRequest(LONDON_1, new ChangePolicy(QUORUM, 7)));
-    restartReplicas(getAllReplicas());
-
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
-  }
-
-  @Test
-  void pinHoldsOnEditOfItsGatewaysFileAlthoughItsOtherReportsAreLost() {
-    startCluster();
-    network.dropMessages(Messages.hasType(Message.HostReport.class).and(Messages.isFrom(LONDON_1)));
-    editFile(LONDON_1, QUORUM, 4);
-    network.dropMessages(Messages.hasType(Message.SettingsReply.class));
-
-    cluster.submitRequest(
-        LONDON_1, ReportSettings.create(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(QUORUM, 4)));
-    awaitOk(cluster.submitRequest(LONDON_1, new ChangePolicy(QUORUM, 7)));
-    editFiles(QUORUM, 4);
-    restartReplicas(getAllReplicas());
-
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
-  }
-
-  @Test
-  void pinBetweenEditAndReloadHolds() {
-    startCluster();
-    editFiles(QUORUM, 4);
-
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
-    editAndReloadFiles(QUORUM, 4);
-    restartReplicas(getAllReplicas());
-
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
-  }
-
-  @Test
-  void pinHoldsOnEditOfOneDistantFile() {
-    startCluster();
-    editFile(LONDON_1, QUORUM, 4);
-
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    restartReplicas(LONDON_1);
-
-    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
-  }
-
-  @Test
-  void pinHoldsOnEditOfSlowReplicaThatStopsAtTheAcknowledgement() {
-    startCluster();
-    network.delayOneWay(LONDON_1, TOKYO_1, ofMillis(400));
-    cluster.runFor(ofSeconds(2));
-    editFile(LONDON_1, QUORUM, 4);
-
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    getReplica(LONDON_1).killProcess();
-    editFile(LONDON_1, QUORUM, 4);
-    network.healAllLinks();
-    restartReplicas(LONDON_1);
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
-  }
-
-  @Test
-  void pinHoldsOnEditedReplicaThatStartsLastInRestartOfAll() {
-    startCluster();
-    editFile(LONDON_1, QUORUM, 4);
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    restartReplicas(getReplicasExcept(LONDON_1));
-    restartReplicas(LONDON_1);
-
-    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
-  }
-
-  @Test
-  void replacedPinDoesNotReturnWhileOneReplicaIsStopped() {
-    startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
-    getReplica(LONDON_1).killProcess();
-    editFiles(QUORUM, 4);
-    restartReplicas(getReplicasExcept(LONDON_1));
-
-    editFiles(QUORUM, TuningPolicy.UNPINNED);
-    restartReplicas(getReplicasExcept(LONDON_1));
-
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum())
-        .isEqualTo(TuningPolicy.UNPINNED);
-  }
-
-  @Test
-  void pinHoldsOnEditOfStoppedReplicasFile() {
-    startCluster();
-    getReplica(LONDON_1).killProcess();
-    editFile(LONDON_1, QUORUM, 4);
-
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    restartReplicas(LONDON_1);
-
-    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
-  }
-
-  @Test
-  void editOfStoppedReplicasFileRightAfterPinReplacesIt() {
-    startCluster();
-    getReplica(LONDON_1).killProcess();
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-
-    editFile(LONDON_1, QUORUM, 4);
-    cluster.runFor(ofSeconds(30));
-    restartReplicas(LONDON_1);
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
-  }
-
-  @Test
-  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
-  void editOfStoppedReplicasFileAfterPinReplacesItAlthoughItsWallClockIsSetForward() {
-    startCluster();
-    getReplica(LONDON_1).killProcess();
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    cluster.runFor(ofSeconds(5));
-
-    editFile(LONDON_1, QUORUM, 4);
-    getReplica(LONDON_1).stepConfigurationClock(ofSeconds(10));
-    restartReplicas(LONDON_1);
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(4);
-  }
-
-  @Test
-  void pinHoldsOnEditOfStoppedReplicasFileAfterSnapshotsAndRestartOfAll() {
-    builder.setLimits(SmallLimits.LIMITS).synchronizeWallClocks();
-    startCluster();
-    getReplica(LONDON_1).killProcess();
-    editFile(LONDON_1, QUORUM, 4);
-    cluster.runFor(ofSeconds(1));
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    startRecordLoad(TOKYO_1, ofMillis(20), 4096);
-    cluster.runFor(ofSeconds(3));
-    stopLoad();
+    editFiles(Setting.MIN_REPLICATION_QUORUM, 6);
 
     restartReplicas(getAllReplicas());
 
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
+    assertThat(getEvents(QUORUM_CHANGE_APPENDED)).isEmpty();
+    assertWritesResume(SEOUL);
   }
 
   @Test
-  void pinHoldsOnEditOfIsolatedReplicasFileThatIsWrittenAgain() {
-    startCluster();
-    network.isolateReplicas(LONDON_1);
-    editFile(LONDON_1, QUORUM, 4);
-    getReplica(LONDON_1).reloadSettings();
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    editFile(LONDON_1, QUORUM, 4);
-
-    network.healAllLinks();
-    cluster.runFor(ofSeconds(4));
-    restartReplicas(LONDON_1);
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
-  }
-
-  /**
-   * The replicas' inputs equal those of {@link #editOfStoppedReplicasFileRightAfterPinReplacesIt}.
-   */
-  @Test
-  @ExpectedToFail(value = "WRONG-29", withExceptions = AssertionError.class)
-  void pinHoldsOnEditOfStoppedReplicasFileThatIsWrittenAgain() {
-    startCluster();
-    getReplica(LONDON_1).killProcess();
-    editFile(LONDON_1, QUORUM, 4);
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-
-    editFile(LONDON_1, QUORUM, 4);
-    cluster.runFor(ofSeconds(30));
-    restartReplicas(LONDON_1);
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
-  }
-
-  @Test
-  void restartedLeaderKeepsPinOnEditWhoseProxiedReportIsDelayed() {
-    startCluster();
-    editFile(LONDON_1, QUORUM, 4);
-    awaitOk(cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 7)));
-    Rule reports =
-        network.holdMessages(
-            Messages.hasType(Message.ProxyRequest.class).and(Messages.isFrom(LONDON_1)));
-
-    restartReplicas(TOKYO_2);
-    moveLeader(TOKYO_2);
-    cluster.runFor(ofSeconds(1));
-    reports.releaseMessages();
-    restartReplicas(LONDON_1);
-
-    assertThat(getPinnedQuorum(LONDON_1)).isEqualTo(7);
-  }
-
-  @Test
-  void settingsRoundDoesNotDelayUnrelatedChange() {
-    startCluster();
-    network.dropMessages(Messages.hasType(Message.SettingsReply.class));
-    Call pin = cluster.submitRequest(TOKYO_1, new ChangePolicy(QUORUM, 4));
-    cluster.runFor(ofMillis(100));
-
-    Call announcement = cluster.submitRequest(TOKYO_1, new AnnounceSale(SEOUL, 600_000));
-    cluster.runFor(ofMillis(500));
-
-    assertThat(announcement.isDone()).isTrue();
-    awaitOk(announcement);
-    awaitOk(pin);
-  }
-
-  @Test
-  void moveDoesNotOvertakeUnpinThatWaitsForSettingsRound() {
-    startCluster();
-    awaitOk(
-        cluster.submitRequest(
-            TOKYO_1, new ChangePolicy(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1))));
-    network.dropMessages(Messages.hasType(Message.SettingsReply.class));
-    Call unpin =
-        cluster.submitRequest(
-            TOKYO_1, new ChangePolicy(Setting.PINNED_LEADERS, TuningPolicy.UNPINNED));
-    cluster.runFor(ofMillis(300));
-
-    awaitOk(cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2)));
-    awaitOk(unpin);
-  }
-
-  @Test
-  void reloadedEditReplacesEarlierPinOnlyAtRestart() {
-    startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
-
-    editAndReloadFiles(QUORUM, 4);
-
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(7);
-    restartReplicas(getAllReplicas());
-    assertThat(cluster.getStatus(SEOUL).policy().pinnedReplicationQuorum()).isEqualTo(4);
-  }
-
-  @Test
-  void editThatExcludesPinnedLeaderDoesNotMakeLeadershipAlternate() {
+  void rollingEditOfLeaderMovesNoLeader() {
     builder.setControllerFactory(AdaptiveController::new);
+    editFiles(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1));
     startCluster();
-    awaitOk(
-        cluster.submitRequest(
-            SEOUL, new ChangePolicy(Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1))));
+    editFiles(Setting.PINNED_LEADERS, ReplicaSets.of(FRANKFURT_1));
 
-    editFiles(Setting.EXCLUDED_LEADERS, ReplicaSets.of(TOKYO_1));
-    restartReplicas(TOKYO_1);
+    restartReplicas(FRANKFURT_1, LONDON_1);
     cluster.runFor(ofSeconds(20));
 
-    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeLessThanOrEqualTo(1);
-    assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
+    assertThat(getEvents(HANDOFF_STARTED)).isEmpty();
   }
 
   @Test
-  void oneLeaderWithAnotherFileDoesNotEndPin() {
+  void minimumQuorumChangesWithoutRestart() {
     startCluster();
-    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 7)));
-    editFiles(QUORUM, 4);
-    restartReplicas(TOKYO_2);
+    startLoad(SEOUL);
 
-    moveLeader(TOKYO_2);
-    moveLeader(TOKYO_1);
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(Setting.MIN_REPLICATION_QUORUM, 4)));
+    awaitQuorums(4, 6);
+    assertRefused(
+        cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 3)),
+        "replication_quorum cannot be 3 while min_replication_quorum is 4");
+    awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(QUORUM, 5)));
+    assertRefused(
+        cluster.submitRequest(SEOUL, new ChangePolicy(Setting.MIN_REPLICATION_QUORUM, 6)),
+        "min_replication_quorum cannot be 6 while replication_quorum is pinned to 5");
 
-    assertThat(cluster.getStatus(TOKYO_1).policy().pinnedReplicationQuorum()).isEqualTo(7);
+    assertLoadSucceeded(ofSeconds(1));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaseSettingsStayInEachFile() {
+    startCluster();
+    assertRefused(
+        cluster.submitRequest(SEOUL, new ChangePolicy(Setting.LEASES_ENABLED, 0)),
+        "leases is set in each replica's configuration");
+
+    getReplica(LONDON_1).setConfiguredPolicy(TuningPolicy.AUTOMATIC);
+    restartReplicas(LONDON_1);
+
+    assertThat(cluster.getStatus(LONDON_1).policy().leasesEnabled()).isFalse();
+    assertThat(cluster.getStatus(LONDON_2).policy().leasesEnabled()).isTrue();
+    assertThat(getEvents(CONFIGURED_SETTINGS_IGNORED)).isEmpty();
   }
 
   @Test
@@ -372,8 +171,8 @@ class SettingsEditTest extends Scenario {
     startProcesses();
     int leader = cluster.awaitReady();
     createEvent();
-
     moveLeader(leader);
+
     startLoad(leader <= SEOUL ? FRANKFURT_1 : TOKYO_1);
     cluster.runFor(ofSeconds(55));
 
@@ -381,11 +180,15 @@ class SettingsEditTest extends Scenario {
     pollUntil("the leader to follow the demand", () -> cluster.findLeader() != leader);
   }
 
-  private int getPinnedQuorum(int replica) {
-    return cluster.getStatus(replica).policy().pinnedReplicationQuorum();
+  private void assertPinnedQuorumOfAll(int expectedQuorum) {
+    for (int replica : getAllReplicas()) {
+      assertThat(cluster.getStatus(replica).policy().pinnedReplicationQuorum())
+          .as("replica %d", replica)
+          .isEqualTo(expectedQuorum);
+    }
   }
 
-  /** Takes effect on each replica at its next start. */
+  /** Each replica reads its file at its next start. */
   private void editFiles(Setting setting, int value) {
     builder.setPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value));
   }
@@ -393,15 +196,6 @@ class SettingsEditTest extends Scenario {
   private void editFile(int replica, Setting setting, int value) {
     getReplica(replica)
         .setConfiguredPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value));
-  }
-
-  private void editAndReloadFiles(Setting setting, int value) {
-    editFiles(setting, value);
-    TuningPolicy policy = TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, value);
-    for (int replica : getAllReplicas()) {
-      awaitOk(cluster.submitRequest(replica, ReportSettings.create(policy)));
-    }
-    cluster.runFor(ofSeconds(1));
   }
 
   private void restartReplicas(int... replicas) {
