@@ -25,6 +25,7 @@ public final class NodeBuilder {
   private FeedRetention feedRetention = FeedRetention.DEFAULT;
   private @Nullable ReplicaTls tls;
   private boolean plaintextAllowed;
+  private boolean strictRestart;
 
   /** Starts the configuration of the replica {@code replicaId}. */
   @StableApi
@@ -63,6 +64,12 @@ public final class NodeBuilder {
     return this;
   }
 
+  /** Sets the setting {@code strict_restart}. The default is false. */
+  public NodeBuilder setStrictRestart(boolean strictRestart) {
+    this.strictRestart = strictRestart;
+    return this;
+  }
+
   /** Uses mutual TLS with the peers. */
   @StableApi
   public NodeBuilder setTls(ReplicaTls tls) {
@@ -97,6 +104,7 @@ public final class NodeBuilder {
         policy,
         feedRetention,
         Limits.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()),
+        strictRestart,
         tls);
   }
 

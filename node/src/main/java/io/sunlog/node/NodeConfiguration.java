@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress where this replica accepts connections from its peers
  * @param peerAddresses the address at which this replica reaches each replica, by index. The
  *     element {@code self} is not used. A host name is resolved at each connection attempt
+ * @param strictRestart see {@link io.sunlog.core.context.ReplicaOptions#strictRestart}
  * @param tls the credentials for mutual TLS with the peers, or null to use no TLS
  */
 public record NodeConfiguration(
@@ -32,6 +33,7 @@ public record NodeConfiguration(
     TuningPolicy policy,
     FeedRetention feedRetention,
     Limits limits,
+    boolean strictRestart,
     @Nullable ReplicaTls tls) {
   public static final int MAX_CLUSTER_ID_LENGTH = 64;
   public static final int MAX_REPLICA_ID_LENGTH = 255;
@@ -87,6 +89,7 @@ public record NodeConfiguration(
         policy,
         feedRetention,
         limits,
+        false,
         null);
   }
 

@@ -90,6 +90,7 @@ final class RunningNode implements SunlogNode {
             random.longs().filter(bootId -> bootId != 0).findFirst().orElseThrow(),
             configuration.policy(),
             configuration.limits(),
+            configuration.strictRestart(),
             Versions.getSoftwareVersion());
     this.clusterId = configuration.clusterId();
     this.membership = configuration.membership();

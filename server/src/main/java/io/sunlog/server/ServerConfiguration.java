@@ -97,6 +97,7 @@ public record ServerConfiguration(
             settings.policy(),
             settings.feedRetention().divideVolume(replicasPerVolume),
             Limits.DEFAULT.withHeapBytes(MAX_HEAP_BYTES),
+            settings.strictRestart(),
             security.tls());
     return new ServerConfiguration(
         node,

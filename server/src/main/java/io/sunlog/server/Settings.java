@@ -14,10 +14,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The {@code settings} of a configuration file. */
-public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
+public record Settings(TuningPolicy policy, FeedRetention feedRetention, boolean strictRestart) {
   private static final String LOG_RETENTION = "log_retention";
+  private static final String STRICT_RESTART = "strict_restart";
   private static final Settings DEFAULT =
-      new Settings(TuningPolicy.AUTOMATIC, FeedRetention.DEFAULT);
+      new Settings(TuningPolicy.AUTOMATIC, FeedRetention.DEFAULT, false);
   private static final Pattern QUANTITY =
       Pattern.compile("\\s*([1-9][0-9]{0,5})\\s*([A-Za-z]+|%)\\s*");
   private static final Map<String, Long> BYTES_PER_UNIT =
@@ -50,6 +51,7 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
       throw new IllegalArgumentException(conflict);
     }
     keys.add(LOG_RETENTION);
+    keys.add(STRICT_RESTART);
     for (String key : values.keySet()) {
       if (!keys.contains(key)) {
         throw new IllegalArgumentException(
@@ -61,7 +63,17 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention) {
     }
     String retention = values.get(LOG_RETENTION);
     return new Settings(
-        policy, retention == null ? DEFAULT.feedRetention() : parseRetention(retention));
+        policy,
+        retention == null ? DEFAULT.feedRetention() : parseRetention(retention),
+        parseStrictRestart(values.getOrDefault(STRICT_RESTART, "false")));
+  }
+
+  private static boolean parseStrictRestart(String text) {
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException(
+          STRICT_RESTART + " must be true or false, but is " + Limits.quoteText(text));
+    }
+    return text.equals("true");
   }
 
   private static FeedRetention parseRetention(String text) {

@@ -99,6 +99,7 @@ final class TestConfigurations {
             node.policy(),
             node.feedRetention(),
             node.limits(),
+            node.strictRestart(),
             new ReplicaTls(files, node.clusterId(), node.getReplicaId())),
         plain.grpcAddress(),
         plain.httpAddress(),

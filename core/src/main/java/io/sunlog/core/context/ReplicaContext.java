@@ -214,6 +214,10 @@ public final class ReplicaContext {
     return options.limits();
   }
 
+  public boolean isStrictRestart() {
+    return options.strictRestart();
+  }
+
   public TuningPolicy getConfiguredPolicy() {
     return options.policy();
   }

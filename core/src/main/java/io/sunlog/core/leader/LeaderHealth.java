@@ -19,8 +19,9 @@ final class LeaderHealth {
   /** With a round trip of 2 s to the leader and a proxy, a longer one nears the request timeout. */
   private static final long MAX_COMMIT_LATENCY_NANOS = 2000 * Timeouts.MILLISECOND;
 
-  /** How long a leader stays after the end of its witnesses' window. */
-  private static final long WITNESS_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
+  /** The timeout for replies, plus the round trip by which a heartbeat precedes its reply. */
+  private static final long WITNESS_TIMEOUT_NANOS =
+      Timeouts.CHECK_QUORUM_TIMEOUT_NANOS + 250 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -90,7 +91,7 @@ final class LeaderHealth {
     if (!replicator.hasQuorumContact(getReplyTimeoutNanos()) && !links.isAwaitingTransfer()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
     }
-    if (hasLostWitnesses()) {
+    if (hasLostWitnesses(WITNESS_TIMEOUT_NANOS)) {
       return "too few peers reply for its commits to survive a rollback";
     }
     if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
@@ -107,10 +108,10 @@ final class LeaderHealth {
   }
 
   /** Witnesses that reply late, or whose disks are slow, only delay commits. */
-  private boolean hasLostWitnesses() {
+  boolean hasLostWitnesses(long timeoutNanos) {
     CommitWitnesses witnesses = replicator.getWitnesses();
     PeerTable peers = local.peers();
-    return witnesses.getExpiredNanos() >= stall.extendTimeout(WITNESS_TIMEOUT_NANOS)
+    return witnesses.getAgeNanos() >= stall.extendTimeout(timeoutNanos)
         && 1 + peers.countPeers(peer -> peers.getRoundTripMicros(peer) != Observation.UNREACHABLE)
             < witnesses.getQuorum();
   }

@@ -12,6 +12,7 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.recovery.CommitWitnesses;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.snapshot.Snapshotter;
@@ -312,6 +313,12 @@ public final class LeaderRole {
       resignLeadership(active, reason);
     } else if (active.getHealth().getLinks().checkBacklog()) {
       leaveSlowLinks(active, isEligible);
+    } else if (active.getHealth().hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)) {
+      int target = findSuccessor(isEligible);
+      if (target != Membership.NO_REPLICA) {
+        tuner.recordForcedMove(target, "slow leader");
+        handOff(replicator, target, "too few peers reply to the leader");
+      }
     } else if (local.disk().isStalled() || active.getHealth().isLimitedByOwnDisk()) {
       int target = findSuccessor(isEligible);
       if (target != Membership.NO_REPLICA) {

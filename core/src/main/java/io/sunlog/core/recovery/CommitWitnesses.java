@@ -20,7 +20,7 @@ import java.util.Arrays;
  */
 public final class CommitWitnesses {
   /** How long after its sending a heartbeat with enough witnesses allows commits. */
-  private static final long WINDOW_NANOS = 1000 * Timeouts.MILLISECOND;
+  public static final long WINDOW_NANOS = 1000 * Timeouts.MILLISECOND;
 
   /** What a witness's round trip takes longer than this is added to its window. */
   private static final long INCLUDED_ROUND_TRIP_NANOS = 250 * Timeouts.MILLISECOND;
@@ -86,12 +86,15 @@ public final class CommitWitnesses {
   }
 
   public boolean allowsCommit() {
-    return getExpiredNanos() < 0;
+    return getAgeNanos() < WINDOW_NANOS;
   }
 
-  /** Returns the time since the window has ended, which is negative while it lasts. */
-  public long getExpiredNanos() {
-    return context.getNowNanos() - startNanos - quorumWindowEndNanos;
+  /**
+   * Returns the time since the sending of the last heartbeat with enough witnesses, less the
+   * allowance for their round trips.
+   */
+  public long getAgeNanos() {
+    return context.getNowNanos() - startNanos - quorumWindowEndNanos + WINDOW_NANOS;
   }
 
   private void extendWindow(int replica, long endNanos) {

@@ -28,6 +28,9 @@ final class DiskVerification {
   private final Metadata metadata;
   private final VerificationClock clock;
 
+  /** Whether the wait for holders has no timeout. */
+  private final boolean strict;
+
   /** For each peer, the time of its last reply or transfer progress on {@link #clock}. */
   private final long[] replyNanos;
 
@@ -41,10 +44,15 @@ final class DiskVerification {
   /** The peers whose entries have been reported to arrive at other peers. */
   private int reportedSenders = ReplicaSets.EMPTY;
 
-  DiskVerification(ReplicaContext context, LocalState local) {
+  DiskVerification(ReplicaContext context, LocalState local, boolean watermarkValid) {
     this.context = context;
     this.local = local;
     metadata = local.metadata();
+    // An earlier start creates the watermark at its promotion, which can precede its catch-up.
+    strict =
+        context.isStrictRestart()
+            && (!watermarkValid
+                || metadata.getRequiredPosition().isAfter(local.log().getLastPosition()));
     clock = new VerificationClock(context);
     replyNanos = new long[context.getReplicaCount()];
     replyWaits = new ReplicaContext.MinimumWait[context.getReplicaCount()];
@@ -157,7 +165,7 @@ final class DiskVerification {
   }
 
   private boolean hasHolderWaitEnded() {
-    return clock.getElapsedNanos() >= HOLDER_TIMEOUT_NANOS;
+    return !strict && clock.getElapsedNanos() >= HOLDER_TIMEOUT_NANOS;
   }
 
   private boolean areAllPeersReplying() {

@@ -65,7 +65,7 @@ public final class Recovery implements LogListener {
     this.context = context;
     this.local = local;
     this.metadata = local.metadata();
-    verification = new DiskVerification(context, local);
+    verification = new DiskVerification(context, local, recovered.watermarkValid());
     transferReporter = new TransferReporter(context, local);
     holderBackoff = new HolderBackoff(context, local);
     withholdingTimeout = new WithholdingTimeout(context, local);

@@ -10,6 +10,7 @@ import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.metrics.LatencyHistogram;
 import io.sunlog.core.support.Timeouts;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns changes to the log and the metadata into writes, and tracks what is durable. */
@@ -24,20 +25,15 @@ public final class DiskWriter implements LogListener {
     final long sequence;
     final long submitNanos;
     final DiskMark mark;
-    final LogPosition witnessedCommit;
+    final @Nullable LogPosition witnessedCommit;
     long lastIndex;
 
-    PendingWrite(
-        long sequence,
-        long submitNanos,
-        DiskMark mark,
-        LogPosition witnessedCommit,
-        long lastIndex) {
-      this.witnessedCommit = witnessedCommit;
-      this.sequence = sequence;
+    PendingWrite(DiskRequest.Write write, long submitNanos, Metadata metadata, LogPosition last) {
+      this.sequence = write.sequence();
       this.submitNanos = submitNanos;
-      this.mark = mark;
-      this.lastIndex = lastIndex;
+      this.mark = metadata.getMark(last);
+      this.witnessedCommit = write.metadata() == null ? null : metadata.getWitnessedCommit();
+      this.lastIndex = last.index();
     }
   }
 
@@ -60,7 +56,6 @@ public final class DiskWriter implements LogListener {
   private boolean hasProtocolEntry;
   private long durableIndex;
   private DiskMark durableMark;
-  private LogPosition submittedWitnessedCommit;
   private LogPosition durableWitnessedCommit;
   private long syncNanos;
 
@@ -75,8 +70,7 @@ public final class DiskWriter implements LogListener {
     submittedIndex = log.getLastIndex();
     durableIndex = submittedIndex;
     durableMark = metadata.getMark(log.getLastPosition());
-    submittedWitnessedCommit = metadata.getWitnessedCommit();
-    durableWitnessedCommit = submittedWitnessedCommit;
+    durableWitnessedCommit = metadata.getWitnessedCommit();
   }
 
   /** Returns the last index up to which the present log is fsynced. */
@@ -163,28 +157,20 @@ public final class DiskWriter implements LogListener {
     hasProtocolEntry = false;
     submittedSequence++;
     boolean periodic = metadata.hasOnlyPeriodicChanges() && !hasUnsubmittedLogChanges();
-    if (metadata.hasChanged()) {
-      submittedWitnessedCommit = metadata.getWitnessedCommit();
-    }
-    context.submitDiskRequest(
+    DiskRequest.Write write =
         new DiskRequest.Write(
             submittedSequence,
             metadata.takeChanges(),
             resetTo,
             truncateFrom,
             log.getEntries(submittedIndex + 1, log.getLastIndex(), Long.MAX_VALUE),
-            periodic));
+            periodic);
+    context.submitDiskRequest(write);
     submittedIndex = log.getLastIndex();
     resetTo = null;
     truncateFrom = DiskRequest.Write.NO_TRUNCATION;
-    DiskMark mark = metadata.getMark(log.getLastPosition());
     pendingWrites.addLast(
-        new PendingWrite(
-            submittedSequence,
-            context.getNowNanos(),
-            mark,
-            submittedWitnessedCommit,
-            submittedIndex));
+        new PendingWrite(write, context.getNowNanos(), metadata, log.getLastPosition()));
   }
 
   public void completeWrites(long sequence) {
@@ -195,7 +181,8 @@ public final class DiskWriter implements LogListener {
       checkInvariant(!durableMark.isAfter(write.mark), "the disk mark decreased");
       durableIndex = write.lastIndex;
       durableMark = write.mark;
-      durableWitnessedCommit = write.witnessedCommit;
+      durableWitnessedCommit =
+          Objects.requireNonNullElse(write.witnessedCommit, durableWitnessedCommit);
       writeLatencies.recordLatency(context.getNowNanos() - write.submitNanos);
       syncNanos += (context.getNowNanos() - write.submitNanos - syncNanos) / SYNC_SMOOTHING;
     }

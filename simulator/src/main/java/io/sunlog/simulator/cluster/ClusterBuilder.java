@@ -23,6 +23,7 @@ public final class ClusterBuilder {
   boolean synchronizesWallClocks;
   TuningPolicy policy = TuningPolicy.AUTOMATIC_WITH_LEASES;
   Limits limits = Limits.DEFAULT;
+  boolean strictRestart;
   IntToLongFunction heapSizes = _ -> Limits.UNKNOWN_HEAP;
   IntFunction<StateMachineFactory> stateMachines = _ -> new InventoryFactory();
   Function<Membership, Controller> controllerFactory = AdaptiveController::new;
@@ -63,6 +64,11 @@ public final class ClusterBuilder {
   /** Gives all wall clocks the same origin, which restarts keep. */
   public ClusterBuilder synchronizeWallClocks() {
     synchronizesWallClocks = true;
+    return this;
+  }
+
+  public ClusterBuilder setStrictRestart(boolean strictRestart) {
+    this.strictRestart = strictRestart;
     return this;
   }
 

@@ -32,10 +32,12 @@ record Participation(
    *     before the replica's promotion
    * @param reportedTerm likewise, its highest term
    * @param lastPosition its last entry in its latest reply
+   * @param commitPosition that of its last heartbeat before that reply
    */
   record Contact(
       LogPosition reportedPosition,
       long reportedTerm,
       LogPosition lastPosition,
+      LogPosition commitPosition,
       long lastReplyNanos) {}
 }

@@ -17,6 +17,7 @@ final class ParticipationMonitor {
   private final int self;
   private final long startNanos;
   private final Map<Integer, Contact> contacts = new HashMap<>();
+  private final Map<Integer, LogPosition> commitPositions = new HashMap<>();
 
   private long term;
 
@@ -38,7 +39,9 @@ final class ParticipationMonitor {
     if (disk.isIntact()) {
       return;
     }
-    if (message instanceof Message.HeartbeatReply reply
+    if (message instanceof Message.Heartbeat heartbeat) {
+      commitPositions.put(sender, heartbeat.commitPosition());
+    } else if (message instanceof Message.HeartbeatReply reply
         && promotion.isHandled(sender, senderBootId, reply)) {
       observeReply(sender, reply);
     }
@@ -90,6 +93,7 @@ final class ParticipationMonitor {
                 ? reply.term()
                 : earlier.reportedTerm(),
             position,
+            commitPositions.getOrDefault(sender, LogPosition.ORIGIN),
             audit.getNowNanos()));
   }
 

@@ -140,13 +140,14 @@ public final class RollbackAudit {
         });
   }
 
-  /** A voter may only give up on a holder that no longer replies. */
+  /** A voter may only give up on a holder that no longer replies, and on no reported commit. */
   private boolean isEntryAvailable(EntryNode entry, Contact peer, Participation participation) {
     boolean shown = containsEntry(peer.reportedPosition(), entry);
     if (participation.kind() != Kind.VOTE) {
       return shown;
     }
-    return (shown && participation.timeNanos() - participation.startNanos() < MIN_HOLDER_WAIT_NANOS)
+    return containsEntry(peer.commitPosition(), entry)
+        || (shown && participation.timeNanos() - participation.startNanos() < MIN_HOLDER_WAIT_NANOS)
         || (containsEntry(peer.lastPosition(), entry) && isConnected(peer, participation));
   }
 

@@ -19,10 +19,15 @@ class RollbackAuditTest {
   private static final int VOTER = 2;
   private static final long VOTE_NANOS = 8_000_000_000L;
 
-  @ParameterizedTest(name = "last reply {0} ms before the vote, entry in the first reply: {1}")
-  @CsvSource({"100, true, false", "100, false, false", "3000, true, true"})
+  @ParameterizedTest(name = "last reply {0} ms ago, entry in the first: {1}, committed: {2}")
+  @CsvSource({
+    "100, true, false, false",
+    "100, false, false, false",
+    "3000, true, false, true",
+    "3000, true, true, false"
+  })
   void excusesLostEntryOnlyIfItsHolderNoLongerReplies(
-      int silenceMillis, boolean inFirstReply, boolean excused) {
+      int silenceMillis, boolean inFirstReply, boolean reportedAsCommitted, boolean excused) {
     Membership membership =
         new Membership(
             IntStream.range(0, 9)
@@ -44,6 +49,7 @@ class RollbackAuditTest {
             inFirstReply ? lost.position : origin.position,
             1,
             lost.position,
+            reportedAsCommitted ? lost.position : origin.position,
             VOTE_NANOS - ofMillis(silenceMillis).toNanos());
     audit.recordParticipation(
         new Participation(

@@ -1,21 +1,34 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.COMMIT_UNREACHABLE;
 import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.Message.Heartbeat;
+import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only Tokyo and seoul-1 hold a sale. The six other replicas get heartbeats, but no entries. */
+/** Tokyo and seoul-1 commit, and the six other replicas can be witnesses of that. */
 class CommitWitnessTest extends RollbackScenario {
   private static final int[] WITNESSES = getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL);
 
@@ -34,8 +47,146 @@ class CommitWitnessTest extends RollbackScenario {
     assertThat(getReporters(DISK_VOUCHED_FOR)).contains(SEOUL);
     assertThat(getEvents(DISK_FLAGGED)).isEmpty();
     assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertThat(getReporters(COMMIT_UNREACHABLE)).contains(SEOUL, LONDON_1).doesNotHaveDuplicates();
     assertNoReadIsAnswered(SEOUL, LONDON_1);
     assertSaleSurvives();
+  }
+
+  @Test
+  void witnessFetchesTheSaleFromAHolderThatCannotLead() {
+    sellSeatAndRollBackSeoul();
+    network.isolateReplicas(TOKYO_2);
+    network.healLink(TOKYO_2, LONDON_1);
+    getReplica(TOKYO_2).hangDisk();
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertSaleSurvives();
+  }
+
+  @Test
+  void commitsEndOneSecondAfterTheLastWitnessedHeartbeat() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+
+    assertThat(commitsAfter(ofMillis(500), SEAT)).isTrue();
+    assertThat(commitsAfter(ofMillis(400), SEAT + 1)).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void delayedRepliesDoNotExtendTheWindow() {
+    startCluster();
+    Rule replies = network.holdMessages(isFrom(WITNESSES).and(hasType(HeartbeatReply.class)));
+    network.dropMessages(isTo(WITNESSES).and(isFrom(TOKYO_1)).and(hasType(Heartbeat.class)));
+    cluster.runFor(ofMillis(900));
+
+    replies.releaseMessages();
+
+    assertThat(commitsAfter(ofMillis(200), SEAT)).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void replicasWithHungDisksAreNoWitnesses() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::hangDisk, WITNESSES);
+
+    assertThat(commitsAfter(ofMillis(0), SEAT)).isTrue();
+    assertThat(commitsAfter(ofMillis(1100), SEAT + 1)).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void witnessesWithoutEntriesDelayNoCommit() {
+    startCluster();
+    withholdEntriesFromWitnesses();
+
+    assertSalesCommitAtOnce();
+  }
+
+  @Test
+  void distantWitnessesDelayNoCommit() {
+    startCluster();
+    for (int delayMillis = 50; delayMillis <= 1400; delayMillis += 50) {
+      for (int witness : WITNESSES) {
+        for (int holder : new int[] {TOKYO_1, TOKYO_2, SEOUL}) {
+          network.delayOneWay(witness, holder, ofMillis(delayMillis));
+        }
+      }
+      cluster.runFor(ofMillis(400));
+    }
+    cluster.runFor(ofSeconds(3));
+
+    assertSalesCommitAtOnce();
+  }
+
+  @ParameterizedTest(name = "after an election: {0}")
+  @ValueSource(booleans = {false, true})
+  void newLeaderCommitsWithoutAwaitingAWitness(boolean elected) {
+    startCluster();
+    if (elected) {
+      getReplica(TOKYO_1).killProcess();
+    } else {
+      cluster.submitRequest(TOKYO_2, new MoveLeader(TOKYO_2));
+    }
+    int leader = cluster.awaitEvent(elected ? ELECTION_WON : HANDOFF_COMPLETED).replica();
+    network.dropMessages(isTo(leader).and(hasType(HeartbeatReply.class)));
+
+    Call order = submitOrder(leader, SEAT);
+    cluster.runFor(ofMillis(300));
+
+    assertThat(order.isOk()).isTrue();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderWithoutWitnessesHandsOffToAPeerThatHasThem() {
+    startCluster();
+    startRecordLoad(TOKYO_2, ofMillis(20), 100);
+
+    for (int witness : WITNESSES) {
+      network.cutLink(TOKYO_1, witness);
+    }
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(TOKYO_2);
+    assertLoadSucceeded(ofMillis(150));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void followersThatKeepUpWriteTheirMetadataOnceASecond() {
+    startCluster();
+    startRecordLoad(TOKYO_1, ofMillis(5), 100);
+    List<Envelope> heartbeats =
+        recordMessages(isFrom(LONDON_1).and(isTo(TOKYO_1)).and(hasType(Heartbeat.class)));
+
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getDiskCounter(heartbeats.getLast()) - getDiskCounter(heartbeats.getFirst()))
+        .isBetween(4L, 5L);
+  }
+
+  private static long getDiskCounter(Envelope heartbeat) {
+    return ((Heartbeat) heartbeat.message()).mark().counter();
+  }
+
+  /** Returns whether an order that follows {@code delay} succeeds within 100 ms. */
+  private boolean commitsAfter(Duration delay, int seat) {
+    cluster.runFor(delay);
+    Call order = submitOrder(TOKYO_1, seat);
+    cluster.runFor(ofMillis(100));
+    return order.isOk();
+  }
+
+  /** The round trip between Tokyo and Seoul is 32 ms. */
+  private void assertSalesCommitAtOnce() {
+    startRecordLoad(TOKYO_1, ofMillis(20), 100);
+    cluster.runFor(ofSeconds(5));
+    assertLoadSucceeded(ofMillis(50));
+    healAndCheckHistory();
   }
 
   /** The sale is 30 s old, and no witness knows a later mark of seoul-1. Tokyo is dead. */

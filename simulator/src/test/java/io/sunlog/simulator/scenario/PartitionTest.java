@@ -47,8 +47,10 @@ class PartitionTest extends Scenario {
       network.cutLink(TOKYO_1, replica);
     }
 
+    // The leader hands off once its witnesses' window has ended.
+    pollUntil("the proxy", () -> cluster.getStatus(FRANKFURT_1).proxy() == TOKYO_2);
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_1);
     assertWritesResume(getAllReplicas());
-    assertThat(cluster.getStatus(FRANKFURT_1).proxy()).isEqualTo(TOKYO_2);
     cluster.runFor(ofSeconds(5));
     assertLoadSucceeded(ofSeconds(2));
     healAndCheckHistory();
@@ -75,9 +77,12 @@ class PartitionTest extends Scenario {
 
     getReplica(SEOUL).killProcess();
     network.dropMessages(isTo(TOKYO_1).and(not(isFrom(TOKYO_2))));
+    // A draining replica is no target of a handoff.
+    getReplica(TOKYO_2).startDrain();
 
     assertWritesResume(getReplicasExcept(TOKYO_1, SEOUL));
     assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
+    getReplica(TOKYO_2).restartProcess();
     healAndCheckHistory();
   }
 
