@@ -6,6 +6,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,6 +107,17 @@ public final class GrantTable {
     }
   }
 
+  /**
+   * Ignores the rest of the term if {@code entry} cannot follow the prefix. Call it before {@link
+   * #observeEntry} for an entry that was appended before the prefix came from a peer's snapshot. If
+   * the two disagree, the entry is a reverted leader's, and is never committed.
+   */
+  public void discardIfForked(LogEntry entry) {
+    if (entry.getTerm() == term && !canFollow(entry)) {
+      discardGrants(term, true);
+    }
+  }
+
   /** Observes a truncation, after which the last entry has {@code lastTerm}. */
   public void observeTruncation(long lastTerm) {
     discardGrants(lastTerm, true);
@@ -146,6 +158,22 @@ public final class GrantTable {
           new Grant(position, new Payload.GrantScopes(holder, bootId, scopes), lastIntentNumber));
     }
     return grants;
+  }
+
+  private boolean canFollow(LogEntry entry) {
+    IntentId intent = entry.getIntent();
+    if (intent != null) {
+      Grant grant = findByPosition(intent.grant());
+      return grant != null && intent.number() > grant.getLastIntentNumber();
+    }
+    return entry.hasCommands()
+        || switch (entry.decodePayload()) {
+          case Payload.GrantScopes grant ->
+              Arrays.stream(grant.scopes()).allMatch(scope -> findByScope(term, scope) == null);
+          case Payload.ActivateGrant(long grantIndex) -> grantsByIndex.containsKey(grantIndex);
+          case Payload.RevokeGrant(long grantIndex) -> grantsByIndex.containsKey(grantIndex);
+          default -> true;
+        };
   }
 
   private void discardGrants(long newTerm, boolean afterTruncation) {

@@ -89,7 +89,10 @@ public final class ReplicatedLog {
       }
     }
     checkInvariant(contains(prefix.position()), "the recovered log does not continue the snapshot");
-    recovered.entries().forEach(this::appendReceived);
+    for (LogEntry entry : recovered.entries()) {
+      grants.discardIfForked(entry);
+      appendReceived(entry);
+    }
   }
 
   public void addListener(LogListener listener) {
@@ -411,8 +414,7 @@ public final class ReplicatedLog {
 
   /**
    * A reverted leader's entries can differ from those of {@code prefix} at equal positions, so the
-   * quorums and grants of {@code prefix} replace theirs. A forked entry after {@code prefix} causes
-   * a truncation or a restart, either of which discards the forked grants.
+   * quorums and grants of {@code prefix} replace theirs.
    */
   private void commitPrefix(LogPrefix prefix) {
     long index = prefix.position().index();
@@ -421,8 +423,10 @@ public final class ReplicatedLog {
     }
     commitThrough(index);
     configurations.set(0, new ConfigurationEntry(index, prefix.quorums()));
-    if (index == getLastIndex()) {
-      grants.replaceGrants(prefix.position().term(), prefix.grants());
+    grants.replaceGrants(prefix.position().term(), prefix.grants());
+    for (LogEntry entry : getEntries(index + 1, getLastIndex(), Long.MAX_VALUE)) {
+      grants.discardIfForked(entry);
+      grants.observeEntry(entry);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sunlog.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.sunlog.core.apply.ApplierFixture;
 import io.sunlog.core.apply.EchoStateMachine;
@@ -8,7 +9,11 @@ import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.LogPrefix;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.QuorumConfiguration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Installs of a snapshot whose position the log contains. */
 class ReplicatedLogTest {
@@ -44,6 +49,35 @@ class ReplicatedLogTest {
 
     assertThat(log.getQuorums()).isEqualTo(SECOND_QUORUMS);
     assertThat(log.getGrants().getGrants(TERM)).extracting(Grant::getHolder).containsExactly(1);
+  }
+
+  @Test
+  void snapshotReplacesForkedGrantBeforeTheEndOfTheLog() {
+    ReplicatedLog log = createLog(createGrant(1), createGrant(3));
+
+    log.acceptSnapshot(createPrefix(createGrant(2)));
+
+    assertThat(log.getGrants().getGrants(TERM)).extracting(Grant::getHolder).containsExactly(2, 3);
+  }
+
+  /** Each second entry is valid after a grant to replica 1, but not after the first entry. */
+  static Stream<Arguments> createTrueAndForkedEntries() {
+    Payload configuration = new Payload.Configuration(FIRST_QUORUMS);
+    return Stream.of(
+        arguments(configuration, new Payload.ActivateGrant(1)),
+        arguments(configuration, new Payload.RevokeGrant(1)),
+        arguments(createGrant(2), createGrant(2)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createTrueAndForkedEntries")
+  void forkedEntryAfterTheSnapshotEndsAllGrants(Payload trueEntry, Payload forkedEntry) {
+    ReplicatedLog log = createLog(createGrant(1), forkedEntry, createGrant(3));
+
+    log.acceptSnapshot(createPrefix(trueEntry));
+
+    assertThat(log.getLastIndex()).isEqualTo(3);
+    assertThat(log.getGrants().getGrants(TERM)).isEmpty();
   }
 
   private static Payload createGrant(int holder) {

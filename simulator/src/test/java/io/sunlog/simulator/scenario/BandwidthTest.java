@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Catch-up while each replica is capped at 100 Mbit/s, of which the leader needs 68. */
 class BandwidthTest extends Scenario {
@@ -101,19 +103,23 @@ class BandwidthTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void catchUpOutrunsTheLogAlthoughItsPathAlwaysSeemsCongested() {
+  /** If all paths seem congested, another source is no faster. */
+  @ParameterizedTest(name = "all paths: {0}")
+  @ValueSource(booleans = {false, true})
+  void catchUpOutrunsTheLogAlthoughItsPathAlwaysSeemsCongested(boolean affectsAllPaths) {
     startCappedSale();
     getReplica(VIRGINIA_2).killProcess();
     cluster.runFor(ofSeconds(2));
     long startNanos = cluster.getNowNanos();
     repeatAction(
         ofMillis(10),
-        () ->
-            network.delayOneWay(
-                VIRGINIA_1,
-                VIRGINIA_2,
-                Duration.ofNanos((cluster.getNowNanos() - startNanos) / 100)));
+        () -> {
+          Duration delay = Duration.ofNanos((cluster.getNowNanos() - startNanos) / 100);
+          for (int source :
+              affectsAllPaths ? getReplicasExcept(VIRGINIA_2) : new int[] {VIRGINIA_1}) {
+            network.delayOneWay(source, VIRGINIA_2, delay);
+          }
+        });
 
     restartAndCatchUp(VIRGINIA_2);
 
@@ -121,11 +127,16 @@ class BandwidthTest extends Scenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void sourceThatSendsNothingIsReplaced() {
+  /** On an idle log, the follower's lag does not grow. */
+  @ParameterizedTest(name = "idle log: {0}")
+  @ValueSource(booleans = {false, true})
+  void sourceThatSendsNothingIsReplaced(boolean idle) {
     startCappedSale();
     getReplica(VIRGINIA_2).killProcess();
     cluster.runFor(ofSeconds(2));
+    if (idle) {
+      stopLoad();
+    }
     var chunks =
         network.dropMessages(
             isFrom(VIRGINIA_1)

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
@@ -70,6 +71,38 @@ class ForkedLogInstallTest extends LivenessScenario {
     healAndCheckHistory();
   }
 
+  /** The forked log continues after the snapshot, with intents of a grant that was revoked. */
+  @Test
+  void forkedIntentAfterTheSnapshotDoesNotPreventAStart() {
+    SimulatedReplica snapshot = sellSeatAfterMachineSnapshot(this::startClusterWithLeadersGrant);
+    controller.revokeGrants();
+    cluster.runFor(ofSeconds(1));
+    assertThat(cluster.getStatus(TOKYO_1).grants()).isEmpty();
+    writeUntilLogIsCompacted(TOKYO_1);
+    sellSeat(TOKYO_1, SEAT + 2);
+    network.isolateReplicas(TOKYO_1);
+    long lastLostIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    assertWritesResume(LONDON_1);
+    cluster.acceptForkAfterRevert();
+    awaitIdleLeader().revertMachine(snapshot, true);
+    while (cluster.getStatus(TOKYO_1).lastIndex() < lastLostIndex) {
+      submitOrder(TOKYO_1, SEAT + 1);
+      cluster.runFor(ofMillis(20));
+    }
+    assertThat(cluster.getStatus(TOKYO_1).grants()).hasSize(1);
+    network.dropMessages(hasType(Message.ContinuityCheck.class));
+    getReplica(TOKYO_1).restartProcess();
+    cluster.runOnNextEvent(SNAPSHOT_INSTALLED, _ -> network.isolateReplicas(TOKYO_1));
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(8));
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).containsExactly(TOKYO_1);
+
+    assertThatCode(getReplica(TOKYO_1)::restartProcess).doesNotThrowAnyException();
+
+    assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isEqualTo(lastLostIndex);
+    assertThat(cluster.getStatus(TOKYO_1).appliedIndex()).isLessThan(lastLostIndex);
+  }
+
   @Test
   void snapshotThatEndsInsideAForkedEntryStopsTheReplica() {
     SimulatedReplica snapshot = sellSeatAfterMachineSnapshot();
@@ -96,13 +129,25 @@ class ForkedLogInstallTest extends LivenessScenario {
     healAndCheckHistory();
   }
 
-  /** Returns the snapshot of the leader's machine. Its neighbor misses the sale. */
+  private void startClusterWithLeadersGrant() {
+    controller.revokeGrants();
+    startCluster();
+    controller.requestGrant(TOKYO_1, GrantScenario.SCOPE);
+    cluster.awaitEvent(GRANT_APPENDED);
+    cluster.runFor(ofSeconds(1));
+  }
+
   private SimulatedReplica sellSeatAfterMachineSnapshot() {
+    return sellSeatAfterMachineSnapshot(this::startCluster);
+  }
+
+  /** Returns the snapshot of the leader's machine. Its neighbor misses the sale. */
+  private SimulatedReplica sellSeatAfterMachineSnapshot(Runnable startCluster) {
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(16 << 10).build());
     // Equal seeds give equal runs, so a first cluster that stops early holds the snapshot.
-    startCluster();
+    startCluster.run();
     SimulatedReplica snapshot = awaitIdleLeader();
-    startCluster();
+    startCluster.run();
     awaitIdleLeader();
     getReplica(TOKYO_2).killProcess();
     sellSeat(TOKYO_1, SEAT);

@@ -83,6 +83,12 @@ class LogTimeTest extends Scenario {
   }
 
   @Test
+  void remainingTimeCoversAConnectedSuccessorsLaterLogTime() {
+    pauseLeaderAndGateway();
+    assertRemainingTimeOutlastsFailover();
+  }
+
+  @Test
   void remainingTimeCoversAnIsolatedSuccessorsLaterLogTime() {
     isolateReplica(SUCCESSOR);
     pauseLeaderAndGateway();

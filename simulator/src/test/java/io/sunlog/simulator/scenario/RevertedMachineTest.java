@@ -230,10 +230,18 @@ class RevertedMachineTest extends GrantScenario {
   }
 
   /** No check arrives, as if the restarted peers had also evicted the entries. */
-  @ParameterizedTest(name = "{0} orders, isolated for {1} ms, restarts: {2}")
-  @CsvSource({"4, 50, false", "60, 50, false", "4, 3000, false", "4, 50, true"})
+  @ParameterizedTest(
+      name = "{0} orders, isolated for {1} ms, restarts: {2}, hears its successor: {3}")
+  @CsvSource({
+    "4, 50, false, true",
+    "60, 50, false, true",
+    "4, 3000, false, true",
+    "4, 50, true, true",
+    "0, 50, false, false",
+    "4, 50, false, false"
+  })
   void leaderIsRefusedAfterHandoffAndRollingRestart(
-      int orderCount, int isolationMillis, boolean restarts) {
+      int orderCount, int isolationMillis, boolean restarts, boolean hearsSuccessor) {
     startCluster();
     SimulatedReplica snapshot = awaitIdleDisk(TOKYO_1);
     startCluster();
@@ -262,6 +270,9 @@ class RevertedMachineTest extends GrantScenario {
     // Only london-1 has not restarted, and so remembers the reverted start.
     network.dropMessages(
         isFrom(LONDON_1).and(isTo(TOKYO_1)).and(hasType(Message.HeartbeatReply.class)));
+    if (!hearsSuccessor) {
+      network.dropMessages(isFrom(LONDON_1).and(isTo(TOKYO_1)));
+    }
     network.healAllLinks();
     cluster.runFor(ofSeconds(3));
 
