@@ -76,11 +76,9 @@ final class LeaderHealth {
     if (committing) {
       sinceCommit.restart();
     }
-    // Followers that are catching up are progress too, if another leader would wait for them.
+    // Followers that are catching up are progress too.
     long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
-    if (committing
-        || ((quorumIndex != observedQuorumIndex || links.isAwaitingTransfer())
-            && !hasBetterConnectedPeer())) {
+    if (committing || quorumIndex != observedQuorumIndex || links.isAwaitingTransfer()) {
       observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
