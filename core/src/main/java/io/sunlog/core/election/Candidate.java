@@ -61,7 +61,7 @@ public final class Candidate {
   private final RecoveryTakeover takeover;
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
-  private final ElectableTime electableTime;
+  private final ReplicaContext.Stopwatch sinceUnelectable;
   private final VoterStalls stalls;
   private final ReplicaContext.Stopwatch sinceRecoveryConfirmation;
   private final ReplicaContext.Stopwatch sinceBetterPreVote;
@@ -98,7 +98,7 @@ public final class Candidate {
           startLeadership.accept(firstEntry);
         };
     sinceResend = context.createStopwatch();
-    electableTime = new ElectableTime(context);
+    sinceUnelectable = context.startStopwatch();
     stalls = new VoterStalls(context, local);
     sinceRecoveryConfirmation = context.createStopwatch();
     sinceBetterPreVote = context.createStopwatch();
@@ -174,7 +174,9 @@ public final class Candidate {
 
   public void advanceTime() {
     stalls.recordTick();
-    electableTime.recordTick(isElectable(), terms.hasRecentLeaderMessage());
+    if (!isElectable()) {
+      sinceUnelectable.restart();
+    }
     updateLeaderDistance();
     voter.observeElectionStart();
     dropObsoleteBallots();
@@ -329,7 +331,7 @@ public final class Candidate {
    * itself first until the others' heartbeats have reported that.
    */
   private boolean hasBeenElectableFor(long rankDelayNanos) {
-    return electableTime.hasReached(computeReportDelayNanos() + rankDelayNanos);
+    return sinceUnelectable.hasElapsed(computeReportDelayNanos() + rankDelayNanos);
   }
 
   /** Returns how long the heartbeats may take to show a peer's reaction to a message. */
