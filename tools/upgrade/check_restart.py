@@ -8,6 +8,7 @@ Give it a core for each replica. BASE_PORT moves the ports.
 """
 
 import concurrent.futures
+import glob
 import json
 import os
 import shutil
@@ -176,8 +177,17 @@ def check_refusals(deployment):
     return violations
 
 
+def create_class_archive(program):
+    """Also builds the checkout. Its archive is beside the jars of the latest build."""
+    run_sunlog("serve", "--help", program=program, timeout_s=900)
+    builds = glob.glob(os.path.join(os.path.dirname(program), ".sunlog-builds", "*-cli"))
+    pattern = os.path.join(max(builds, key=os.path.getmtime), "*.jsa")
+    wait_until(lambda: glob.glob(pattern), "the class archive of " + program, 300)
+
+
 def run_upgrade(directory, cleanup):
-    run_sunlog("--version")  # Builds this checkout before any replica stops.
+    for program in (OLD_PROGRAM, SUNLOG):
+        create_class_archive(program)
     deployment = Deployment(directory)
     cleanup.callback(deployment.kill_replicas)
     deployment.start_replicas(OLD_PROGRAM, deployment.ids)

@@ -12,8 +12,8 @@ final class RestoreMarker {
   private RestoreMarker() {}
 
   /**
-   * Returns whether {@code directory} holds only an interrupted restore. The previous release
-   * starts despite the marker, and the directory then has metadata.
+   * Returns whether {@code directory} holds only an interrupted restore. e15b2a44 starts despite
+   * the marker, and the directory then has metadata.
    */
   static boolean isRestoreInterrupted(Path directory) throws IOException {
     if (!Files.exists(directory.resolve(FILE_NAME))) {

@@ -11,7 +11,6 @@ import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
-import io.sunlog.core.support.Versions;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.random.RandomGenerator;
 
@@ -200,14 +199,6 @@ public final class ReplicaContext {
 
   public String getSoftwareVersion() {
     return options.softwareVersion();
-  }
-
-  /**
-   * Returns whether this replica or a peer has applied a cluster version that includes protocol
-   * {@code version}. No older release can take part from then on.
-   */
-  public boolean isProtocolEnabled(int version) {
-    return Versions.MIN_PROTOCOL >= version;
   }
 
   public Limits getLimits() {

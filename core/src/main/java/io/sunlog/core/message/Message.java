@@ -472,10 +472,10 @@ public sealed interface Message {
   /** Asks for records on behalf of a client. */
   record FeedReadRequest(long fromIndex, int maxCount, int maxBytes) implements FeedRequest {}
 
-  /** Defers retention from {@code fromIndex} on, for a backup. It needs protocol version 3. */
+  /** Defers retention from {@code fromIndex} on, for a backup. */
   record FeedPin(long fromIndex) implements FeedMessage {}
 
-  /** Asks where the committed terms up to {@code maxTerm} end. It needs protocol version 3. */
+  /** Asks where the committed terms up to {@code maxTerm} end. */
   record TermEndsRequest(long maxTerm) implements FeedMessage {}
 
   /** The last committed entry that the sender has recorded of each requested term. */
@@ -485,8 +485,7 @@ public sealed interface Message {
   record FeedReadReply(long fromIndex, List<AppliedEntry> records) implements FeedMessage {}
 
   /**
-   * Answers a {@link FeedReadRequest} whose first record needs several messages. This and the next
-   * two messages need protocol version 3.
+   * Answers a {@link FeedReadRequest} whose first record needs several messages.
    *
    * @param checksum the CRC-32C of the encoded entry, followed by the result
    */

@@ -88,11 +88,6 @@ public final class PeerTable {
     return peers[peer].versions;
   }
 
-  /** Returns whether {@code peer} is known to decode the messages of protocol {@code version}. */
-  public boolean supportsProtocol(int peer, int version) {
-    return context.isProtocolEnabled(version);
-  }
-
   public RequestRates getRequestRates() {
     return requestRates;
   }

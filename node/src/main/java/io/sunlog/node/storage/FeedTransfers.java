@@ -26,7 +26,7 @@ final class FeedTransfers implements Closeable {
 
   /**
    * A part of one record, encoded as a record for each index. A gap can start or end inside a
-   * record, because the previous release did not divide large ones.
+   * record, because e15b2a44 did not divide large ones.
    */
   private record Slice(FeedExtent extent, ByteBuffer content) {}
 
