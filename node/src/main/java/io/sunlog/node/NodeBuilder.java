@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link NodeConfiguration} of an embedded replica, with defaults. */
@@ -26,6 +28,7 @@ public final class NodeBuilder {
   private @Nullable ReplicaTls tls;
   private boolean plaintextAllowed;
   private boolean strictRestart;
+  private LogId logId;
 
   /** Starts the configuration of the replica {@code replicaId}. */
   @StableApi
@@ -34,6 +37,7 @@ public final class NodeBuilder {
     this.clusterId = clusterId;
     this.replicaId = replicaId;
     this.dataDirectory = dataDirectory;
+    logId = LogId.deriveFrom(clusterId);
   }
 
   /** Adds a replica. Every replica adds all of them, itself included, in the same order. */
@@ -41,6 +45,16 @@ public final class NodeBuilder {
   public NodeBuilder addReplica(String id, String region, String host, int port) {
     members.add(new Membership.Member(id, region));
     addresses.add(InetSocketAddress.createUnresolved(host, port));
+    return this;
+  }
+
+  /**
+   * Names the log by a random {@code logId}, the same on all replicas and for the life of the data.
+   * Empty directories then form a cluster only after {@link SunlogNode#permitBootstrap}.
+   */
+  @StableApi
+  public NodeBuilder setLogId(UUID logId) {
+    this.logId = new LogId(logId);
     return this;
   }
 
@@ -105,7 +119,8 @@ public final class NodeBuilder {
         feedRetention,
         Limits.DEFAULT.withHeapBytes(Runtime.getRuntime().maxMemory()),
         strictRestart,
-        tls);
+        tls,
+        logId);
   }
 
   private InetSocketAddress resolveListenAddress(InetSocketAddress address) {

@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     element {@code self} is not used. A host name is resolved at each connection attempt
  * @param strictRestart see {@link io.sunlog.core.context.ReplicaOptions#strictRestart}
  * @param tls the credentials for mutual TLS with the peers, or null to use no TLS
+ * @param logId equal on all replicas. Unless it is derived from {@code clusterId}, a new cluster
+ *     needs {@link SunlogNode#permitBootstrap}
  */
 public record NodeConfiguration(
     String clusterId,
@@ -34,7 +37,8 @@ public record NodeConfiguration(
     FeedRetention feedRetention,
     Limits limits,
     boolean strictRestart,
-    @Nullable ReplicaTls tls) {
+    @Nullable ReplicaTls tls,
+    LogId logId) {
   public static final int MAX_CLUSTER_ID_LENGTH = 64;
   public static final int MAX_REPLICA_ID_LENGTH = 255;
 
@@ -68,6 +72,34 @@ public record NodeConfiguration(
     checkMaximum("limits.snapshotChunkBytes", limits.snapshotChunkBytes(), MAX_BATCH_BYTES);
   }
 
+  /** Configures a replica whose log id is derived from {@code clusterId}. */
+  public NodeConfiguration(
+      String clusterId,
+      Membership membership,
+      int self,
+      Path dataDirectory,
+      InetSocketAddress listenAddress,
+      List<InetSocketAddress> peerAddresses,
+      TuningPolicy policy,
+      FeedRetention feedRetention,
+      Limits limits,
+      boolean strictRestart,
+      @Nullable ReplicaTls tls) {
+    this(
+        clusterId,
+        membership,
+        self,
+        dataDirectory,
+        listenAddress,
+        peerAddresses,
+        policy,
+        feedRetention,
+        limits,
+        strictRestart,
+        tls,
+        LogId.deriveFrom(clusterId));
+  }
+
   /** Configures a replica without TLS, whose peer port only trusted hosts may reach. */
   public NodeConfiguration(
       String clusterId,
@@ -94,7 +126,7 @@ public record NodeConfiguration(
   }
 
   public StorageIdentity getStorageIdentity() {
-    return new StorageIdentity(clusterId, getReplicaId());
+    return new StorageIdentity(clusterId, getReplicaId(), logId);
   }
 
   /** Returns the id of the replica {@code self}. */

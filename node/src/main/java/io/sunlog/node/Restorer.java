@@ -5,11 +5,11 @@ import io.sunlog.core.execution.AppliedState;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.node.storage.BootstrapPermit;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
-import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -61,10 +61,7 @@ public final class Restorer {
             AppliedState.createRestoredSnapshot(image, backupIndex, configuration.membership()));
     try (Storage storage =
         Storage.open(
-            fileSystem,
-            new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
-            StorageOptions.DEFAULT,
-            _ -> {})) {
+            fileSystem, configuration.getStorageIdentity(), StorageOptions.DEFAULT, _ -> {})) {
       try {
         storage.execute(DiskRequest.Queue.SNAPSHOT, List.of(save), _ -> {});
       } catch (IOException e) {
@@ -72,6 +69,7 @@ public final class Restorer {
         throw e;
       }
       StateMachineFile.recordName(fileSystem, backup.stateMachineName());
+      BootstrapPermit.grantPermit(fileSystem);
       fileSystem.deleteFile(RestoreMarker.FILE_NAME);
       fileSystem.syncDirectory();
     }
@@ -97,10 +95,11 @@ public final class Restorer {
     }
   }
 
-  /** Omits what the root of a new file system contains, and the empty lock file. */
+  /** Omits what the root of a new file system contains, the lock file and a permission. */
   private static List<String> listContent(FileSystem fileSystem) throws IOException {
     return fileSystem.listFiles().stream()
         .filter(name -> !name.equals("lost+found") && !name.equals(LocalFileSystem.LOCK_FILE))
+        .filter(name -> !name.equals(BootstrapPermit.FILE_NAME))
         .toList();
   }
 }

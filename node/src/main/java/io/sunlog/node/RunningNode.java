@@ -31,7 +31,6 @@ import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.RuntimeDirectory;
 import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
-import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.node.transport.TransportOptions;
 import io.sunlog.statemachine.StateMachineFactory;
@@ -106,6 +105,7 @@ final class RunningNode implements SunlogNode {
         new ProtocolLoop(
             new TransportOptions(
                 configuration.clusterId(),
+                configuration.logId(),
                 options,
                 configuration.listenAddress(),
                 peerAddresses,
@@ -149,7 +149,7 @@ final class RunningNode implements SunlogNode {
         Storage.open(
             fileSystem,
             RuntimeDirectory.openDefault(),
-            new StorageIdentity(configuration.clusterId(), configuration.getReplicaId()),
+            configuration.getStorageIdentity(),
             StorageOptions.DEFAULT.withFeedRetention(
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
             guard.wrapReader(loader));

@@ -8,7 +8,9 @@ import io.sunlog.core.request.Request;
 import io.sunlog.core.request.RequestSubmitter;
 import io.sunlog.node.loop.LoopBorrower;
 import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.node.storage.BootstrapPermit;
 import io.sunlog.node.storage.FeedUsage;
+import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,6 +33,16 @@ public interface SunlogNode extends AutoCloseable {
   static SunlogNode start(NodeConfiguration configuration, StateMachineFactory stateMachineFactory)
       throws IOException {
     return RunningNode.start(configuration, stateMachineFactory);
+  }
+
+  /**
+   * Lets the data directory take part in forming a new cluster, which all replicas must be allowed.
+   * Call it when installing the replica, and not at each start: a lost disk would get it too. It
+   * has no effect on a directory that has belonged to a cluster.
+   */
+  @StableApi
+  static void permitBootstrap(NodeConfiguration configuration) throws IOException {
+    BootstrapPermit.grantPermit(LocalFileSystem.open(configuration.dataDirectory()));
   }
 
   /** Returns whether the replica serves requests. */

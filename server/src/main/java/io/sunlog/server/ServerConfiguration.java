@@ -1,5 +1,6 @@
 package io.sunlog.server;
 
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.node.NodeConfiguration;
@@ -58,6 +59,7 @@ public record ServerConfiguration(
         YamlValue.read(file)
             .allowKeys(
                 "cluster_id",
+                "log_id",
                 "replica_id",
                 "data_directory",
                 "replicas_per_volume",
@@ -98,7 +100,8 @@ public record ServerConfiguration(
             settings.feedRetention().divideVolume(replicasPerVolume),
             Limits.DEFAULT.withHeapBytes(MAX_HEAP_BYTES),
             settings.strictRestart(),
-            security.tls());
+            security.tls(),
+            parseLogId(root, clusterId));
     return new ServerConfiguration(
         node,
         Addresses.resolveAddress(listen.getValue("grpc")),
@@ -119,6 +122,10 @@ public record ServerConfiguration(
     YamlValue root = YamlValue.read(changedFile);
     Membership membership = node.membership();
     requireUnchanged(root.getValue("cluster_id"), node.clusterId());
+    LogId logId = parseLogId(root, node.clusterId());
+    if (!logId.equals(node.logId())) {
+      throw root.createError("log_id cannot change from " + node.logId() + " to " + logId);
+    }
     requireUnchanged(root.getValue("replica_id"), membership.getId(node.self()));
     YamlValue replicas = root.getValue("replicas");
     if (!parseMembership(replicas).equals(membership)) {
@@ -129,6 +136,12 @@ public record ServerConfiguration(
             && !Stream.of(node.listenAddress(), grpcAddress, httpAddress)
                 .allMatch(address -> address.getAddress().isLoopbackAddress());
     return load(changedFile, insecure).node().peerAddresses();
+  }
+
+  private static LogId parseLogId(YamlValue root, String clusterId) {
+    return root.findValue("log_id")
+        .map(value -> value.attributeErrors(() -> LogId.parseId(value.asString())))
+        .orElseGet(() -> LogId.deriveFrom(clusterId));
   }
 
   private static void requireUnchanged(YamlValue value, String expected) {

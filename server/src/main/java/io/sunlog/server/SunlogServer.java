@@ -16,6 +16,7 @@ import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -59,6 +60,7 @@ public final class SunlogServer implements AutoCloseable {
             Thread.ofPlatform().name("sunlog-preload").daemon()::start);
     InventoryFactory factory =
         new InventoryFactory(tasks -> tasks.parallelStream().forEach(Runnable::run));
+    DeliveredPermit.movePermit(configuration);
     SunlogServer server =
         new SunlogServer(
             SunlogNode.start(configuration.node(), factory), configuration.node().getReplicaId());
@@ -139,6 +141,10 @@ public final class SunlogServer implements AutoCloseable {
     ClientSecurity security = configuration.getClientSecurity();
     ConfigurationWatcher watcher = new ConfigurationWatcher(configuration, node);
     stopActions.push(watcher::close);
+    Path file = configuration.file();
+    if (file != null) {
+      stopActions.push(DeliveredPermit.startDeletingCopies(file, node)::interrupt);
+    }
     GrpcServer grpc;
     try {
       grpc = new GrpcServer(configuration.grpcAddress(), service, feed, network, security);

@@ -15,10 +15,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /** The files of a local cluster, and the lock that serializes changes to them. */
 final class ClusterDirectory {
   private static final int LOG_TAIL_BYTES = 16 << 10;
+  private static final String LOG_ID_FILE = "log-id";
+  private static final String BOOTSTRAP_PERMIT_FILE = "bootstrap";
 
   /** A file lock excludes only other processes. */
   private static final Object THREAD_LOCK = new Object();
@@ -131,6 +135,26 @@ final class ClusterDirectory {
     new ClusterFile(ClusterFile.VERSION, state.clusterId(), replicas).write(root);
   }
 
+  /** Names the log of a new cluster. A cluster of an earlier release stays without a log id. */
+  void createLogId() throws IOException {
+    Files.createDirectories(root);
+    Files.writeString(root.resolve(LOG_ID_FILE), UUID.randomUUID() + "\n");
+  }
+
+  /** Lets the replicas form a cluster, unless one of their data directories has a file. */
+  void permitBootstrapIfEmpty(List<String> replicaIds) throws IOException {
+    for (String id : replicaIds) {
+      try (Stream<Path> files = Files.list(getDataDirectory(id))) {
+        if (files.findAny().isPresent()) {
+          return;
+        }
+      }
+    }
+    for (String id : replicaIds) {
+      Files.createFile(getDataDirectory(id).resolve(BOOTSTRAP_PERMIT_FILE));
+    }
+  }
+
   /** Writes the configuration files of the relay and of all replicas. */
   void writeConfigurations(ClusterState state, Map<String, String> settings) throws IOException {
     Topology topology = state.topology();
@@ -138,11 +162,15 @@ final class ClusterDirectory {
     Files.createDirectories(root.resolve("config"));
     Files.createDirectories(root.resolve("logs"));
     JsonFiles.writeFile(getConfigurationFile(ClusterState.RELAY), ports.createRelayConfiguration());
+    Path logIdFile = root.resolve(LOG_ID_FILE);
     for (String id : topology.getReplicaIds()) {
       Files.createDirectories(getDataDirectory(id));
       Endpoint endpoint = ports.getDirectEndpoint(id);
       Map<String, Object> configuration = new LinkedHashMap<>();
       configuration.put("cluster_id", state.clusterId());
+      if (Files.exists(logIdFile)) {
+        configuration.put("log_id", Files.readString(logIdFile).strip());
+      }
       configuration.put("replica_id", id);
       configuration.put("data_directory", getDataDirectory(id).toString());
       configuration.put(

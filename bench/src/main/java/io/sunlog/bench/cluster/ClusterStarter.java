@@ -81,7 +81,11 @@ final class ClusterStarter {
           .credentialIssuer()
           .issueCredentials(directory.getCredentialPaths(), clusterId, topology.getReplicaIds());
     }
+    if (previous == null) {
+      directory.createLogId();
+    }
     directory.writeConfigurations(state, options.settings());
+    directory.permitBootstrapIfEmpty(topology.getReplicaIds());
     if (options.dataInitializer() != null) {
       options
           .dataInitializer()

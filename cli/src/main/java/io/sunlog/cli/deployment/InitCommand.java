@@ -3,6 +3,8 @@ package io.sunlog.cli.deployment;
 import io.sunlog.bench.cluster.CredentialPaths;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.cli.remote.JsonOutput;
+import io.sunlog.core.log.LogId;
+import io.sunlog.server.DeliveredPermit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +35,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class InitCommand implements Callable<Integer> {
   private static final String HOSTS_FILE = "hosts";
+  private static final String LOG_ID_FILE = "log-id";
 
   private record Summary(
       String clusterId,
@@ -97,10 +101,15 @@ public final class InitCommand implements Callable<Integer> {
             hostsByReplica,
             deployment.tokens(),
             deployment.certificateLifetime());
+    LogId logId = loadLogId();
     for (Deployment.Replica replica : deployment.replicas()) {
+      Path directory = paths.getReplicaDirectory(replica.id());
       PrivateFiles.writeFile(
-          paths.getReplicaDirectory(replica.id()).resolve(ReplicaFile.NAME),
-          ReplicaFile.formatConfiguration(deployment, replica));
+          directory.resolve(ReplicaFile.NAME),
+          ReplicaFile.formatConfiguration(deployment, replica, logId));
+      if (logId != null) {
+        PrivateFiles.writeFile(directory.resolve(DeliveredPermit.RELATIVE_PATH), "");
+      }
     }
     PrivateFiles.writeFile(
         outputDirectory.resolve(HOSTS_FILE),
@@ -124,6 +133,22 @@ public final class InitCommand implements Callable<Integer> {
     credentials.getAuthorities().completeStep();
     json.printResult(spec.commandLine().getOut(), summary, formatSummary(summary));
     return 0;
+  }
+
+  /** Creates the id in the first run. Returns null for a cluster from a release without log ids. */
+  private @Nullable LogId loadLogId() throws IOException {
+    Path file = outputDirectory.resolve(LOG_ID_FILE);
+    if (!Files.exists(file)) {
+      if (Files.exists(outputDirectory.resolve(HOSTS_FILE))) {
+        return null;
+      }
+      PrivateFiles.writeFile(file, UUID.randomUUID() + "\n");
+    }
+    try {
+      return LogId.parseId(Files.readString(file).strip());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
   }
 
   /** Replicas refuse a peer whose list of replicas differs from theirs, also in its order. */
@@ -168,6 +193,7 @@ public final class InitCommand implements Callable<Integer> {
     Wrote %1$s for the cluster %2$s. Its certificates expire at %3$s.
       replicas/ID/  copy to that replica's machine, and run: sunlog serve --config sunlog.yaml
       hosts         each replica's id and host, one to a line
+      log-id        names the cluster's log in every configuration; keep it
       client/       ca.crt, endpoints and one file for each token; give a client only its own token
       authority/    signs the certificates; keep it off the replicas, and back it up\
     """

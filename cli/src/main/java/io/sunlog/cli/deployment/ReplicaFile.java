@@ -2,10 +2,12 @@ package io.sunlog.cli.deployment;
 
 import io.netty.util.NetUtil;
 import io.sunlog.bench.cluster.CredentialPaths;
+import io.sunlog.core.log.LogId;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.Yaml;
 
 /** The configuration file of one replica of a deployment. */
@@ -17,7 +19,8 @@ final class ReplicaFile {
 
   private ReplicaFile() {}
 
-  static String formatConfiguration(Deployment deployment, Deployment.Replica self) {
+  static String formatConfiguration(
+      Deployment deployment, Deployment.Replica self, @Nullable LogId logId) {
     String listenHost = selectListenHost(self.host());
     Map<String, String> listen = new LinkedHashMap<>();
     listen.put("peer", self.formatAddress(listenHost, 0));
@@ -25,6 +28,9 @@ final class ReplicaFile {
     listen.put("http", self.formatAddress(listenHost, Deployment.HTTP_PORT_OFFSET));
     Map<String, Object> root = new LinkedHashMap<>();
     root.put("cluster_id", deployment.clusterId());
+    if (logId != null) {
+      root.put("log_id", logId.toString());
+    }
     root.put("replica_id", self.id());
     root.put("data_directory", Path.of(deployment.dataDirectory(), self.id()).toString());
     root.put("listen", listen);

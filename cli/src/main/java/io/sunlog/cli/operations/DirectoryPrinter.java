@@ -58,6 +58,7 @@ final class DirectoryPrinter {
         JsonNodeFactory.instance
             .objectNode()
             .put("cluster_id", identity == null ? null : identity.clusterId())
+            .put("log_id", identity == null ? null : identity.logId().toString())
             .put("replica_id", identity == null ? null : identity.replicaId())
             .put("state_machine", report.stateMachineName())
             .put("term", report.term())

@@ -100,6 +100,7 @@ public final class StatusCommand implements Callable<Integer> {
         Locale.ROOT,
         """
         Leader:             %s (term %d)
+        Log:                %s, epoch %s
         Quorums:            replication %d, read %d, election %d
         Failures tolerated: %s
         Read strategies:    %s
@@ -110,6 +111,8 @@ public final class StatusCommand implements Callable<Integer> {
         """,
         IncidentSummary.formatLeader(status),
         status.getTerm(),
+        status.getLogId(),
+        status.getEpoch().isEmpty() ? "none" : status.getEpoch(),
         status.getReplicationQuorum(),
         status.getReadQuorum(),
         status.getElectionQuorum(),

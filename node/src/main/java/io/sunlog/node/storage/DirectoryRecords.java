@@ -47,9 +47,9 @@ final class DirectoryRecords {
     return identity;
   }
 
-  /** Returns a checksum of the identity. Log segments carry it, in case the file is lost. */
+  /** Returns a checksum of the owner's names. Log segments carry it, in case the file is lost. */
   int computeFingerprint() {
-    byte[] bytes = encodeIdentity().getBytes(UTF_8);
+    byte[] bytes = encodeNames().getBytes(UTF_8);
     return Records.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length);
   }
 
@@ -67,6 +67,9 @@ final class DirectoryRecords {
     }
     if (stored.clusterId().equals(identity.clusterId())
         && stored.replicaId().equals(identity.replicaId())) {
+      if (!stored.hasConfiguredLogId()) {
+        return true;
+      }
       throw new IOException(
           ("data directory %s has %s, but this replica has %s: it holds another log with the same"
                   + " cluster_id. Correct log_id, or move the directory away")
@@ -81,6 +84,11 @@ final class DirectoryRecords {
                 stored.replicaId(),
                 identity.clusterId(),
                 identity.replicaId()));
+  }
+
+  /** Returns whether the directory has no log id, and so takes the configured one. */
+  boolean lacksLogId() throws IOException {
+    return !identity.equals(readIdentity(fileSystem));
   }
 
   /** Returns the format version of the existing identity file, or 0 if the file is corrupt. */
@@ -165,8 +173,12 @@ final class DirectoryRecords {
   }
 
   private String encodeIdentity() {
-    String text = identity.clusterId() + SEPARATOR + identity.replicaId();
-    return identity.hasConfiguredLogId() ? text + SEPARATOR + identity.logId() : text;
+    return encodeNames()
+        + (identity.hasConfiguredLogId() ? SEPARATOR + identity.logId().toString() : "");
+  }
+
+  private String encodeNames() {
+    return identity.clusterId() + SEPARATOR + identity.replicaId();
   }
 
   private static @Nullable String readText(FileSystem fileSystem, FileKind kind)

@@ -115,7 +115,7 @@ final class DirectoryRecovery {
     try {
       writer.recoverPeriodicMetadata();
       copyDetector.recordFiles(writer.getTail());
-      if (version < DirectoryRecords.MIN_RAISED_VERSION) {
+      if (version < DirectoryRecords.MIN_RAISED_VERSION || records.lacksLogId()) {
         records.writeIdentity();
       } else if (version < FileKind.FORMAT_VERSION) {
         records.raiseIdentityVersion();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sunlog.core.context.ReplicaOptions;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.message.Lane;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Digests;
@@ -19,6 +20,7 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Handshake(
     String clusterId,
+    LogId logId,
     long membershipDigest,
     long sessionWindow,
     long maxSessionCount,
@@ -50,7 +53,7 @@ record Handshake(
   private static final int MAX_BODY_BYTES = 4096;
   private static final List<Lane> LANES = List.of(Lane.values());
 
-  /** Creates the handshake of a replica whose address has not changed. */
+  /** Creates the handshake of a replica with a derived log id, whose address has not changed. */
   Handshake(
       String clusterId,
       long membershipDigest,
@@ -64,6 +67,7 @@ record Handshake(
       long bootId) {
     this(
         clusterId,
+        LogId.deriveFrom(clusterId),
         membershipDigest,
         sessionWindow,
         maxSessionCount,
@@ -82,6 +86,7 @@ record Handshake(
     Limits limits = replica.limits();
     return new Handshake(
         options.clusterId(),
+        options.logId(),
         computeDigest(replica.membership()),
         limits.sessionWindow(),
         limits.maxSessionCount(),
@@ -90,7 +95,8 @@ record Handshake(
         "",
         Lane.CONTROL,
         0,
-        replica.bootId());
+        replica.bootId(),
+        null);
   }
 
   /**
@@ -131,6 +137,7 @@ record Handshake(
     Handshake handshake =
         new Handshake(
             reader.readString("clusterId"),
+            new LogId(new UUID(reader.readFixedLong("logId"), reader.readFixedLong("logId"))),
             reader.readFixedLong("membershipDigest"),
             reader.readVarLong("sessionWindow"),
             reader.readVarLong("maxSessionCount"),
@@ -176,6 +183,7 @@ record Handshake(
       @Nullable InetSocketAddress newFormerAddress) {
     return new Handshake(
         clusterId,
+        logId,
         membershipDigest,
         sessionWindow,
         maxSessionCount,
@@ -197,6 +205,8 @@ record Handshake(
     int headerIndex = Frames.beginFrame(output);
     WireWriter writer = new WireWriter(output);
     writer.writeString(clusterId);
+    writer.writeFixedLong(logId.value().getMostSignificantBits());
+    writer.writeFixedLong(logId.value().getLeastSignificantBits());
     writer.writeFixedLong(membershipDigest);
     writer.writeVarLong(sessionWindow);
     writer.writeVarLong(maxSessionCount);
@@ -218,6 +228,7 @@ record Handshake(
   @Nullable String findMismatch(Handshake local) {
     return Stream.<@Nullable String>of(
             describeMismatch("the cluster id", clusterId, local.clusterId),
+            describeMismatch("the log id", logId, local.logId),
             describeMismatch(
                 "the digest of the replicas' ids, regions and order",
                 HexFormat.of().toHexDigits(membershipDigest),

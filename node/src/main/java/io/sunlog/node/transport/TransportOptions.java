@@ -1,6 +1,7 @@
 package io.sunlog.node.transport;
 
 import io.sunlog.core.context.ReplicaOptions;
+import io.sunlog.core.log.LogId;
 import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TransportOptions(
     String clusterId,
+    LogId logId,
     ReplicaOptions replica,
     InetSocketAddress listenAddress,
     List<InetSocketAddress> peerAddresses,

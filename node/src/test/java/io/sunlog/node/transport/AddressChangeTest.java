@@ -2,6 +2,7 @@ package io.sunlog.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.node.transport.TransportFixture.Endpoint;
@@ -69,6 +70,7 @@ class AddressChangeTest {
         fixture.startEndpoint(
             new TransportOptions(
                 defaults.clusterId(),
+                LogId.deriveFrom(defaults.clusterId()),
                 defaults.replica(),
                 addresses.get(replica),
                 addresses,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.Message;
@@ -178,6 +179,7 @@ final class PeerTlsTest {
     return fixture.startEndpoint(
         new TransportOptions(
             options.clusterId(),
+            LogId.deriveFrom(options.clusterId()),
             options.replica(),
             options.listenAddress(),
             options.peerAddresses(),

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.sunlog.core.context.ReplicaOptions;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
@@ -116,6 +117,7 @@ final class TransportFixture implements AutoCloseable {
       InetSocketAddress listenAddress) {
     return new TransportOptions(
         clusterId,
+        LogId.deriveFrom(clusterId),
         new ReplicaOptions(membership, self, bootId, TuningPolicy.AUTOMATIC, limits),
         listenAddress,
         addresses,

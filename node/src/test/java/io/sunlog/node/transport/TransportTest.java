@@ -9,6 +9,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
+import io.sunlog.core.context.ReplicaOptions;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.message.DiskMark;
@@ -18,13 +20,16 @@ import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.transport.TransportFixture.Delivery;
 import io.sunlog.node.transport.TransportFixture.Endpoint;
 import io.sunlog.node.transport.TransportFixture.RawSocket;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -376,6 +381,30 @@ final class TransportTest {
 
     assertRefused(other, "the cluster id is \"other?line\", expected \"cluster\"");
     fixture.waitUntil(() -> other.hasWarning("is \"cluster\", expected \"other?line\""));
+  }
+
+  @Test
+  void refusesAnotherLog() {
+    Handshake local =
+        Handshake.createLocal(
+            fixture.createOptions(
+                "cluster", MEMBERSHIP, Limits.DEFAULT, B, 1, new InetSocketAddress(0)));
+    LogId logId = new LogId(new UUID(1, 2));
+    TransportOptions options =
+        new TransportOptions(
+            "cluster",
+            logId,
+            new ReplicaOptions(MEMBERSHIP, A, 1, TuningPolicy.AUTOMATIC, Limits.DEFAULT),
+            new InetSocketAddress(0),
+            List.of(),
+            null,
+            Duration.ZERO);
+
+    Handshake received =
+        Handshake.readFrom(Handshake.createLocal(options).addressTo("b", Lane.CONTROL, 1).encode());
+
+    assertThat(received.findMismatch(local))
+        .isEqualTo("the log id is \"%s\", expected \"%s\"", logId, local.logId());
   }
 
   @Test

@@ -40,9 +40,7 @@ public record DashboardDocument(
   }
 
   public byte[] encodeDocument(ReplicaStatus status, long timeMs, long afterMs) {
-    var response =
-        new StatusTranslator(configuration.clusterId(), configuration.membership(), traffic)
-            .translateStatus(status);
+    var response = new StatusTranslator(configuration, traffic).translateStatus(status);
     byte[] statusJson = HttpResource.Content.convertResponse(response.build()).body();
     ObjectNode document = MAPPER.createObjectNode().put("time_ms", timeMs);
     document.putRawValue("status", new RawValue(new String(statusJson, StandardCharsets.UTF_8)));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,6 +69,17 @@ final class DiagnosisRules {
           getSelfId() + " waits for a first leader. A new cluster forms once all its replicas run.",
           formatSentence("Start or reconnect %s.", disconnected),
           disconnected);
+    } else if (disconnected.isEmpty() && findReplicas(this::hasNoEpoch).size() == replicaCount) {
+      List<Integer> unpermitted =
+          findReplicas(replica -> !hasHeartbeat(replica, Message.Heartbeat::bootstrapPermitted));
+      return createLeaderless(
+          State.NEEDS_RECOVERY,
+          formatSentence(
+              "No data directory has belonged to a cluster, and these may not form one: %s.",
+              unpermitted),
+          "Mount the data volumes, or restore a backup. To form a new cluster, create the file"
+              + " 'bootstrap' in their data directories, and restart them.",
+          unpermitted);
     } else if (2 * disconnected.size() >= replicaCount) {
       return diagnoseCutOff();
     } else if (findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures()) {
@@ -77,6 +89,15 @@ final class DiagnosisRules {
     }
     return createLeaderless(
         State.ELECTING, "The replicas are electing a leader. " + describeVoters(), "", List.of());
+  }
+
+  private boolean hasNoEpoch(int replica) {
+    return hasHeartbeat(replica, heartbeat -> heartbeat.epoch().isNone());
+  }
+
+  private boolean hasHeartbeat(int replica, Predicate<Message.Heartbeat> condition) {
+    Message.Heartbeat heartbeat = getHeartbeat(replica);
+    return heartbeat != null && condition.test(heartbeat);
   }
 
   private boolean hasWriteQuorum(int leader) {
@@ -96,12 +117,12 @@ final class DiagnosisRules {
     return disconnected.contains(leader) ? leader : Membership.NO_REPLICA;
   }
 
-  /** The first leader after a recovery or a restore has the term that names the generation. */
+  /** The first leader after a recovery or a restore has the term that names the epoch. */
   private boolean isAwaitingRejoins() {
     Message.Heartbeat leader = getHeartbeat(status.leader());
     return leader != null
         && leader.monitoring().leader() == status.leader()
-        && leader.term() == leader.generation()
+        && leader.term() == leader.epoch().term()
         && findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures();
   }
 

@@ -7,14 +7,17 @@ import io.sunlog.api.v1.ReplicaVersions;
 import io.sunlog.api.v1.Response;
 import io.sunlog.controller.AnnouncedSales;
 import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.memory.MemoryUse;
 import io.sunlog.core.message.Election;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.message.VoterState;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.translation.PolicyTranslator;
 import io.sunlog.server.translation.Responses;
@@ -25,13 +28,15 @@ import java.util.List;
 /** Converts the core's status, which names replicas by index, to the API's. */
 public final class StatusTranslator {
   private final String clusterId;
+  private final LogId logId;
   private final Membership membership;
   private final TrafficHistory traffic;
   private final AnnouncedSales announcedSales;
 
-  public StatusTranslator(String clusterId, Membership membership, TrafficHistory traffic) {
-    this.clusterId = clusterId;
-    this.membership = membership;
+  public StatusTranslator(NodeConfiguration configuration, TrafficHistory traffic) {
+    clusterId = configuration.clusterId();
+    logId = configuration.logId();
+    membership = configuration.membership();
     this.traffic = traffic;
     announcedSales = new AnnouncedSales(membership);
   }
@@ -40,11 +45,16 @@ public final class StatusTranslator {
     Response.Builder response = Responses.createOk().setIndex(status.appliedIndex());
     HealthChecks.Failure failure = HealthChecks.checkReadiness(status, ProtocolClock.readNanos());
     VersionReport versions = status.versions().get(status.self());
+    Message.Heartbeat heartbeat = status.peers().get(status.self()).heartbeat();
     var message = response.getStatusBuilder();
     message
         .setId(membership.getId(status.self()))
         .setRegion(membership.getRegion(status.self()))
         .setClusterId(clusterId)
+        .setLogId(logId.toString())
+        .setEpoch(
+            heartbeat == null || heartbeat.epoch().isNone() ? "" : heartbeat.epoch().toString())
+        .setBootstrapPermitted(heartbeat != null && heartbeat.bootstrapPermitted())
         .setWallClockMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
         .setRole(Responses.formatName(status.role()))
         .setTerm(status.term())

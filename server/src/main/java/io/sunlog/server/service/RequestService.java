@@ -59,7 +59,7 @@ public final class RequestService {
             .translateOutcome(0, new Outcome.Unknown(Outcome.Reason.OVERLOADED))
             .build()
             .toByteArray();
-    statuses = new StatusTranslator(configuration.clusterId(), membership, traffic);
+    statuses = new StatusTranslator(configuration, traffic);
     changes = new ChangeTranslator(configuration.clusterId(), membership);
   }
 

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.controller.AdaptiveController;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.Timeouts;
@@ -35,6 +36,7 @@ public final class ClusterBuilder {
   @Nullable ToLongFunction<byte[]> commandNanos;
   long queryNanos;
   int segmentBytes = 4096;
+  LogId logId = LogId.deriveFrom(Environment.CLUSTER_ID);
   IntToLongFunction feedRetentionBytes = _ -> Long.MAX_VALUE;
   boolean encodesMessages = true;
   @Nullable Consumer<String> trace;
@@ -145,6 +147,12 @@ public final class ClusterBuilder {
   /** Sets each replica's size limit, by its index. */
   public ClusterBuilder setFeedRetentionBytes(IntToLongFunction feedRetentionBytes) {
     this.feedRetentionBytes = feedRetentionBytes;
+    return this;
+  }
+
+  /** With a configured log id, only disks that have the permission form a cluster. */
+  public ClusterBuilder setLogId(LogId logId) {
+    this.logId = logId;
     return this;
   }
 

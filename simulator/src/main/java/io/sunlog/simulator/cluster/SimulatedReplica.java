@@ -159,7 +159,8 @@ public final class SimulatedReplica {
           Storage.open(
               fileSystem,
               runtimeDirectory,
-              new StorageIdentity(Environment.CLUSTER_ID, environment.membership.getId(index)),
+              new StorageIdentity(
+                  Environment.CLUSTER_ID, environment.membership.getId(index), options.logId),
               new StorageOptions(
                   options.segmentBytes,
                   4 * options.segmentBytes,

@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.Epoch;
+import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.message.Message;
+import io.sunlog.core.message.VersionReport;
 import io.sunlog.core.request.Request.Recover;
 import io.sunlog.core.support.Limits;
 import io.sunlog.core.support.ReplicaSets;
@@ -119,6 +121,52 @@ class UnrelatedEpochTest extends Scenario {
   @Test
   void emptyDiskLeavesAStaleEpochOfALaterTerm() {
     assertEmptyDiskLeavesStaleEpoch(60_000);
+  }
+
+  @Test
+  void emptyDiskTakesNoClusterVersionOrTermFromAStaleDirectory() {
+    startCluster();
+    getReplica(LONDON_2).wipeDisk();
+    network.isolateReplicas(LONDON_1, LONDON_2);
+    cluster.runFor(ofSeconds(3));
+    network.rewriteMessagesFrom(
+        ReplicaSets.of(LONDON_1),
+        message ->
+            switch (message) {
+              case Message.Heartbeat heartbeat ->
+                  heartbeat.withEpoch(Epoch.createRoot(OTHER_EPOCH_ID, 1));
+              case Message.HeartbeatReply reply -> enableUnsupportedVersion(reply);
+              default -> message;
+            });
+
+    getReplica(LONDON_2).startProcess();
+    getReplica(LONDON_2).expectFailure();
+    cluster.runFor(ofSeconds(5));
+
+    assertAllReplicasRun();
+    assertThat(cluster.getStatus(LONDON_2).peers().get(LONDON_1).connected()).isTrue();
+    assertThat(cluster.getStatus(LONDON_2).term()).isZero();
+    getReplica(LONDON_1).killProcess();
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(5));
+    assertThat(cluster.getStatus(LONDON_2).ready()).isTrue();
+  }
+
+  private static Message enableUnsupportedVersion(Message.HeartbeatReply reply) {
+    ClusterVersion version = new ClusterVersion(99, 99);
+    return new Message.HeartbeatReply(
+        reply.requesterBootId(),
+        reply.sentNanos(),
+        reply.replierNanos(),
+        reply.logTimeMillis(),
+        reply.heapBytes(),
+        new VersionReport("", 99, 99, 99, version, version),
+        reply.disk(),
+        reply.term(),
+        reply.withholdingNanos(),
+        reply.leaseNanos(),
+        reply.renewedGrants(),
+        reply.unreachableLogTimeMillis());
   }
 
   @Test

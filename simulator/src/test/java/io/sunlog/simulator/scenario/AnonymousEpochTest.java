@@ -1,0 +1,137 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.log.Epoch;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.state.Metadata;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/** A log to which an earlier release gave no id gets one, once all its replicas are voters. */
+class AnonymousEpochTest extends Scenario {
+  @BeforeEach
+  void stopAnonymousCluster() throws IOException {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(1));
+    for (int replica : getAllReplicas()) {
+      eraseEpochId(replica);
+    }
+  }
+
+  @Test
+  void firstElectionDrawsTheIdAndFencesEarlierCopies() {
+    MemoryFileSystem earlierCopy = getReplica(LONDON_1).copyDisk();
+    int electionCount = getEvents(ELECTION_WON).size();
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    assertWritesResume(getAllReplicas());
+
+    assertEpochIsIdentified();
+    assertThat(getEvents(ELECTION_WON)).hasSize(electionCount + 1);
+    getReplica(LONDON_1).rollBackDisk(earlierCopy);
+    getReplica(LONDON_1).expectFailure();
+    getReplica(LONDON_1).startProcess();
+    cluster.runFor(ofSeconds(5));
+    assertThat(getReplica(LONDON_1).getStopReason()).contains("fenced");
+  }
+
+  @Test
+  void lateReplicasKeepTheirDataAndNoRequestFails() {
+    int[] early = getReplicasExcept(LONDON_1, LONDON_2);
+    applyToReplicas(SimulatedReplica::startProcess, early);
+    assertWritesResume(early);
+    assertThat(listEpochs(early)).allMatch(Epoch::isAnonymous);
+    startLoad(early);
+    cluster.runFor(ofSeconds(5));
+
+    applyToReplicas(SimulatedReplica::startProcess, LONDON_1, LONDON_2);
+    cluster.runFor(ofSeconds(10));
+
+    assertEpochIsIdentified();
+    assertLoadSucceeded(ofSeconds(4));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void replicasThatDoNotVoteBlockNoElection() {
+    network.dropMessages(hasType(Message.VoteReply.class).and(Messages.isFrom(LONDON_1, LONDON_2)));
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    assertWritesResume(getAllReplicas());
+    assertThat(listEpochs(getAllReplicas())).allMatch(Epoch::isAnonymous);
+  }
+
+  @Test
+  void votersEnterTheEpochOfAWinnerThatReturnsLater() {
+    network.dropMessages(
+        envelope ->
+            envelope.message() instanceof Message.Heartbeat heartbeat
+                && !heartbeat.epoch().isAnonymous());
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    int winner = awaitElection();
+    cluster.runFor(Duration.ofMillis(200));
+    getReplica(winner).killProcess();
+    assertWritesResume(getReplicasExcept(winner));
+
+    network.releaseAllRules();
+    getReplica(winner).startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertEpochIsIdentified();
+    healAndCheckHistory();
+  }
+
+  private void assertEpochIsIdentified() {
+    assertThat(listEpochs(getAllReplicas())).hasSize(1).noneMatch(Epoch::isAnonymous);
+  }
+
+  private List<Epoch> listEpochs(int... replicas) {
+    return Arrays.stream(replicas)
+        .mapToObj(replica -> cluster.getStatus(replica).peers().get(replica).heartbeat().epoch())
+        .distinct()
+        .toList();
+  }
+
+  private void eraseEpochId(int replica) throws IOException {
+    try (Storage storage =
+        Storage.open(
+            getReplica(replica).getFileSystem(),
+            new StorageIdentity("simulation", cluster.getMembership().getId(replica)),
+            new StorageOptions(
+                4096, 4096, Long.MAX_VALUE, Duration.ofDays(1), InstantSource.fixed(Instant.EPOCH)),
+            _ -> {})) {
+      Metadata metadata = Metadata.decodeMetadata(storage.getRecoveredState().metadata());
+      metadata.enterEpoch(Epoch.createRoot(Epoch.ANONYMOUS_ID, metadata.getEpoch().term()));
+      Method takeChanges =
+          ReflectionSupport.findMethod(Metadata.class, "takeChanges").orElseThrow();
+      byte[] encoded = (byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata);
+      storage.execute(
+          DiskRequest.Queue.LOG,
+          List.of(
+              new DiskRequest.Write(1, encoded, null, DiskRequest.Write.NO_TRUNCATION, List.of())),
+          _ -> {});
+    }
+  }
+}
