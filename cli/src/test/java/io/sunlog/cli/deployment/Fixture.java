@@ -32,13 +32,18 @@ final class Fixture {
    * a new runtime directory, because the watermarks of an earlier extraction would show a rollback.
    */
   static Path extractArchive(String name, Path directory) throws Exception {
-    Path runtimeParent = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "runtime-");
-    System.setProperty(RuntimeDirectory.PROPERTY_NAME, runtimeParent.toString());
+    replaceRuntimeDirectory();
     Path file = Path.of(Fixture.class.getResource("/fixtures/" + name).toURI());
     try (var archive = FileSystems.newFileSystem(file)) {
       copyTree(archive.getPath("/"), directory);
     }
     return directory;
+  }
+
+  /** Replicas that start later find no watermark, as after a reboot. */
+  static void replaceRuntimeDirectory() throws IOException {
+    Path runtimeParent = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "runtime-");
+    System.setProperty(RuntimeDirectory.PROPERTY_NAME, runtimeParent.toString());
   }
 
   static Path getDataDirectory(Path content, int replica) {
