@@ -20,3 +20,6 @@ Run A must serve index 400. Run B must not, because its consumers were told `ent
 
 **Changed tests.** The same tester judged two further test changes weaker. `DetachedRecoveryTest.laterRecoveryDoesNotProveWhatAnEarlierOneKept` declared the detached indexes absent in advance; its first version never did, and could not pass. It now does so only once storage no longer offers them, as a replica does.
 `MixedProtocolTest.repeatedRecoveryStartsAfterAnyRangeThatProtocol2HasInTheLostTerm` had been replaced by a unit test. It is back, with the term that e15b2a44 would take.
+
+**The safe behaviour.** The records stay on disk and are not served, and their indexes read as `log_compacted`. `DetachedRecoveryTest.recordsAreNotServedIfNothingShowsWhatTheRecoveryKept` replaces the test that demanded run A's answer.
+Every recovery now records its range in the state, whatever protocol the log has enabled, so only data that e15b2a44 or cffc894 recovered is affected.

@@ -89,3 +89,13 @@ Both checkouts now match both requests. `doesNotRefundARemovedReplacementThatWas
 An independent tester of the settings and checkout fixes (a model) lost an order in a restore, and let another buyer order with a `payment_reference` equal to the checkout's id. The rerun returned that order and kept the charge, so its buyer had neither seats nor a refund.
 The search of the feed compared only the reference, which is free-form, whereas the search of the orders also filters by buyer. Matching `CreateOrder` had widened the mistake.
 Both checkouts now compare the buyer too, at no cost. `refundsALostOrderWhosePaymentReferenceAnotherBuyerUsed` covers both requests, and failed before in both languages. `checkout_accepts_other_buyers_order.py` passes.
+
+## The safe answer to both cases
+
+The checkouts now refund a completed sale only with a proof: the feed shows that the order was lost, and has every entry since, without a replacement. Otherwise the result is `missing`, which is false in neither history of either case.
+`lost_through` in a `log_compacted` answer tells whether the feed continues right after the loss. The first idea was to read `lost_after` at `next_index - 1`, but after two restores that index cannot be told from a sibling's.
+
+So the wrong refund of a replacement is gone. The price is that an order which the restore before the last one lost is `missing` instead of refunded, unless a rerun came in between, as the examples' README asks.
+The comparison of log times, which recognised some of e15b2a44's restores, is deleted: it could not show that no replacement existed. So is the search of other replicas' feeds, as retention is now the same on all.
+
+`CheckoutContract.doesNotRefundARemovedReplacementThatHasLeftTheFeed` and `reportsAnOrderAsMissingThatARestoreWithoutLostAfterLost` test the two answers.

@@ -16,8 +16,8 @@ export class InvalidCartError extends Error {}
  *
  * The client id is saved before the first write, and each write has a fixed sequence, so a
  * repeated write returns its first result. Returns the order id; "failed: " and a reason; or
- * "missing: " and the id of an order that no longer exists, and whose charge stays because nothing
- * shows that the cluster lost it.
+ * "missing: " and the id of an order that no longer exists, and whose charge stays because the feed
+ * cannot show that a refund is due.
  */
 export async function completeCheckout({ client, store, payments, cart, reportStep }) {
   const { eventId, buyer } = cart;
@@ -25,7 +25,6 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   // A saved result does not skip buySeats, because the cluster may have lost its order since.
   const result = await buySeats();
   const purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
-  if (purchased) await savePurchaseLogTime(result);
   await executeOnce('result', () => result);
   const savedResults = readSavedResults();
   // After a restore, another session can purchase the hold again, under a new order id.
@@ -44,26 +43,9 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     if (expected !== actual) throw new InvalidCartError(`checkout ${cart.id} has ${expected}, not ${actual}`);
   }
 
-  /** The sale does not depend on the feed: after a failed read, the next run tries again. */
-  async function savePurchaseLogTime(orderId) {
-    if (store.findValue(getLogTimeKey(orderId)) !== undefined) return;
-    const page = await readEntry(parseIndex(orderId)).catch(() => undefined);
-    const entry = page?.entries[0];
-    if (entry?.write) store.saveIfAbsent(getLogTimeKey(orderId), entry.logTimeMs);
-  }
-
-  function getLogTimeKey(orderId) {
-    return `${cart.id}.log-time-${orderId}`;
-  }
-
   /** An order id is "o" and the log index of its purchase. */
   function parseIndex(orderId) {
     return Number(orderId.slice(1));
-  }
-
-  /** Returns a page with the feed's entry at `index`, or with 0 the first one kept. */
-  async function readEntry(index) {
-    return (await client.callMethod('ReadLog', { from: index, limit: 1 })).logPage;
   }
 
   /** Returns the first result, and each order id that has replaced it since. */
@@ -147,43 +129,37 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   async function classifyAbsentOrder(failure) {
     const orderId = readSavedResults().at(-1) ?? failure;
     if (orderId.startsWith(FAILED)) return failure;
-    const logPage = await readEntry(parseIndex(orderId));
-    if (logPage.lostAfter === undefined && !logPage.entries.some((entry) => entry.recovery)) {
-      if (logPage.entries.length > 0) return orderId;
-      if (!(await hasLogTimeDecreased(orderId))) return MISSING + orderId;
-    }
-    return (await findReplacementId(orderId)) ?? failure;
+    const { logPage } = await client.callMethod('ReadLog', { from: parseIndex(orderId), limit: 1 });
+    if (logPage.lostAfter !== undefined || hasRecovery(logPage)) return classifyLostOrder(orderId, failure);
+    return logPage.entries.length > 0 ? orderId : MISSING + orderId;
   }
 
   /**
    * Searches the feed after `lostOrderId` for another session's purchase with this buyer and
-   * payment. The feed has it even if the shop has removed its order.
+   * payment, which it has even if the shop has removed that order. Returns `failure` only if the
+   * feed has every entry since the loss.
    */
-  async function findReplacementId(lostOrderId) {
+  async function classifyLostOrder(lostOrderId, failure) {
     let from = parseIndex(lostOrderId);
     let lastIndex = Infinity;
+    let isComplete = true;
     while (from <= lastIndex) {
-      const response = await client.readRetainedPage({ from, event: eventId });
-      for (const { write } of response.logPage.entries) {
+      const { outcome, index, logPage } = await client.callMethod('ReadLog', { from, event: eventId });
+      for (const { write } of logPage.entries) {
         const purchase = write?.request?.purchaseHold ?? write?.request?.createOrder;
         if (write?.result.orderResult && purchase?.buyer === buyer && purchase.paymentReference === cart.id) {
           return write.result.orderResult.orderId;
         }
       }
-      if (response.outcome === 'OUTCOME_OK') lastIndex = Math.min(lastIndex, Number(response.index));
-      from = Number(response.logPage.nextIndex);
+      from = Number(logPage.nextIndex);
+      if (outcome === 'OUTCOME_OK') lastIndex = Math.min(lastIndex, Number(index));
+      else isComplete &&= hasRecovery(logPage) || Number(logPage.lostThrough) + 1 === from;
     }
-    return undefined;
+    return isComplete ? failure : MISSING + lostOrderId;
   }
 
-  /**
-   * Detects the loss of `orderId` in a restore by e15b2a44, which has no `lost_after`. Log time
-   * never decreases in one history, and a restore continues it from the backup.
-   */
-  async function hasLogTimeDecreased(orderId) {
-    const purchaseLogTimeMs = Number(store.findValue(getLogTimeKey(orderId)) ?? 0);
-    const { entries } = await readEntry(0);
-    return entries.some((entry) => Number(entry.index) > parseIndex(orderId) && Number(entry.logTimeMs) < purchaseLogTimeMs);
+  function hasRecovery(logPage) {
+    return logPage.entries.some((entry) => entry.recovery);
   }
 
   async function findOrder() {

@@ -72,31 +72,6 @@ export class Client {
     throw new Error(`${method}: ${failure.reason}: ${failure.message}`);
   }
 
-  /**
-   * Each replica has its own retention. Returns the `ReadLog` response of any replica that retains
-   * `request.from`, or else the shortest gap. An unavailable replica gets the timeout to return.
-   */
-  async readRetainedPage(request) {
-    let gap = await this.callMethod('ReadLog', request);
-    if (gap.reason !== 'log_compacted') return gap;
-    const deadline = performance.now() + TIMEOUT_MS;
-    const startAttempt = (stubIndex) => this.#executeAttempt(stubIndex, 'ReadLog', request, deadline);
-    const pendingIndexes = new Set(this.#stubs.keys());
-    while (pendingIndexes.size > 0 && performance.now() < deadline) {
-      for (const { stubIndex, response } of await Promise.all([...pendingIndexes].map(startAttempt))) {
-        if (!response.logPage) continue;
-        if (response.reason !== 'log_compacted') {
-          this.#stubIndex = stubIndex;
-          return response;
-        }
-        pendingIndexes.delete(stubIndex);
-        if (Number(response.logPage.nextIndex) < Number(gap.logPage.nextIndex)) gap = response;
-      }
-      if (pendingIndexes.size > 0) await sleep(FAILOVER_DELAY_MS);
-    }
-    return gap;
-  }
-
   async #executeAttempt(stubIndex, method, request, deadline) {
     const stub = this.#stubs[stubIndex];
     const options = { deadline: Date.now() + Math.min(ATTEMPT_TIMEOUT_MS, Math.ceil(deadline - performance.now())) };

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a second restore, an index that the first one lost has no `lost_after`, so a checkout does not refund its order.
+"""After a second restore, an index that the first one lost has no `lost_after`.
 
 --control: there is no second restore.
 """

@@ -415,7 +415,7 @@ public final class Replica {
   }
 
   /**
-   * Saves the commit index before a stop, because a recovery may discard the entries after it. The
+   * Saves the commit index before a stop, because a recovery may move the entries after it. The
    * host repeats this after each {@link DiskEvent.Written}, until it returns true.
    */
   public boolean saveCommitIndex() {

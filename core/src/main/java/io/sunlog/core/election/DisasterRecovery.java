@@ -154,7 +154,11 @@ public final class DisasterRecovery {
             + describeFlaggedReplicas()
             + ". "
             + describeKeptLog()
-            + " Any later write, acknowledged or not, is lost.");
+            + " Any later write, acknowledged or not, is lost."
+            + (recovery.isCommitUnreachable()
+                ? " The entries through index %d were committed."
+                    .formatted(local.metadata().getWitnessedCommit().index())
+                : ""));
   }
 
   private String describeKeptLog() {

@@ -132,6 +132,9 @@ public final class Voter {
     if (!request.bootIds().isEmpty()) {
       metadata.recordUnanimousVote(Epoch.deriveId(request.term(), request.bootIds()));
     }
+    if (request.recovery()) {
+      recovery.observeRecoveryVote(request.lastPosition());
+    }
     return true;
   }
 

@@ -60,7 +60,10 @@ public final class CertainPrefix {
     if (isLaterLeaderExcluded()) {
       return log.getLastIndex();
     }
-    long certainIndex = Math.max(log.getCommitIndex(), findIndexInEveryLaterLeader());
+    long certainIndex =
+        Math.max(
+            log.findProvenIndex(local.metadata().getWitnessedCommit()),
+            findIndexInEveryLaterLeader());
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
       if (heartbeat != null) {

@@ -204,12 +204,25 @@ public final class Recovery implements LogListener {
     return voter ? local.disk().getDurableMark() : startMark;
   }
 
-  /** Returns whether all replicas are connected, and too many are flagged for a normal election. */
+  /** Returns whether all replicas are connected, and still no normal election is possible. */
   public boolean needsUnanimousElection() {
     PeerTable peers = local.peers();
     return peers.countPeers(peers::isConnected) == context.getReplicaCount() - 1
-        && ReplicaSets.countMembers(findFlaggedReplicas())
-            > context.getMembership().getToleratedFailures();
+        && (areTooManyFlagged() || isCommitUnreachable());
+  }
+
+  private boolean areTooManyFlagged() {
+    return ReplicaSets.countMembers(findFlaggedReplicas())
+        > context.getMembership().getToleratedFailures();
+  }
+
+  /** A {@link RecoveryTakeover} needs too many flagged replicas for a normal election. */
+  public void observeRecoveryVote(LogPosition candidatePosition) {
+    if (metadata.getWitnessedCommit().isAfter(candidatePosition)
+        && !areTooManyFlagged()
+        && !metadata.isFlagged()) {
+      flagDisk("it has voted for a recovery that gives up a committed entry");
+    }
   }
 
   /** Returns the set of the flagged replicas among this one and its connected peers. */

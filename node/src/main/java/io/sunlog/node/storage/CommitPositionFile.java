@@ -9,7 +9,7 @@ import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the last position that the replica knew as committed, because a recovery may discard the
+ * Stores the last position that the replica knew as committed, because a recovery may move the
  * entries after it. A second record has the {@link IdleLogTime}. Both are overwritten without an
  * fsync. They only improve on the log and its metadata, so their loss or corruption is no damage.
  */

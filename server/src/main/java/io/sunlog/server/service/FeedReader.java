@@ -281,8 +281,8 @@ final class FeedReader implements AutoCloseable {
       return null;
     }
     long lastIndex = Math.max(response.getIndex(), node.getLastFeedIndex());
-    IndexSet.Range lost =
-        IndexRanges.findLostRange(node.getStatus().lostIndexes(), from, lastIndex);
+    IndexSet lostIndexes = node.getStatus().lostIndexes();
+    IndexSet.Range lost = IndexRanges.findLostRange(lostIndexes, from, lastIndex);
     if (lost == null || (lost.first() <= from && from <= lost.last())) {
       return null;
     }
@@ -295,7 +295,7 @@ final class FeedReader implements AutoCloseable {
             Responses.LOG_COMPACTED,
             "from is %d, which is an index of another restore or recovery; this log continues at %d"
                 .formatted(from, nextIndex))
-        .setLogPage(LogPage.newBuilder().setNextIndex(nextIndex).setLostAfter(lost.first() - 1));
+        .setLogPage(FeedTranslator.createGapPage(lost.first(), nextIndex, lostIndexes));
   }
 
   private @Nullable AppliedEntry findRecoveryEntry(long index) throws IOException {

@@ -277,7 +277,7 @@ public final class FeedTranslator {
     LogPage.Builder gap = LogPage.newBuilder().setNextIndex(nextIndex);
     for (IndexSet.Range lost : lostIndexes.ranges()) {
       if (lost.first() <= fromIndex && fromIndex <= lost.last()) {
-        gap.setLostAfter(lost.first() - 1);
+        gap.setLostAfter(lost.first() - 1).setLostThrough(lost.last());
       }
     }
     return gap;

@@ -205,6 +205,11 @@ public final class DiskMonitor {
     }
   }
 
+  /** A vote for a recovery that gives up a commit needs a rejoin, even on an intact disk. */
+  void observeRecoveryVote() {
+    condition = Condition.UNVERIFIED;
+  }
+
   void observeFlag(String reason) {
     if (isIntact() && !reverted) {
       throw new InvariantViolation(Kind.INTACT_DISK_FLAGGED, reason);

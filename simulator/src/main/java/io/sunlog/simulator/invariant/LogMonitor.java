@@ -110,6 +110,10 @@ public final class LogMonitor {
     recoveryLossAccepted = true;
   }
 
+  boolean mayRecoveryLoseCommitAfter(EntryNode last) {
+    return recoveryLossAccepted && !last.contains(committed.getLast());
+  }
+
   /** Starts the committed log at the {@code position} of a restored snapshot. */
   public void observeRestore(LogPosition position) {
     newest = new EntryNode(committed.getFirst(), position);
@@ -302,7 +306,7 @@ public final class LogMonitor {
 
   /** Commits the log {@code last} of a recovery's winner, which needs no further fsync. */
   void observeRecovery(EntryNode last) {
-    if (recoveryLossAccepted && !last.contains(committed.getLast())) {
+    if (mayRecoveryLoseCommitAfter(last)) {
       if (!isCommitted(last)) {
         throw new InvariantViolation(
             Kind.INDEX_REISSUED,

@@ -60,7 +60,10 @@ public final class ProcessMonitor {
     this.self = self;
     this.bootId = bootId;
     byte[] metadata = recovered.metadata();
-    savedCommitIndex = metadata == null ? 0 : Metadata.decodeMetadata(metadata).getCommitIndex();
+    savedCommitIndex =
+        Math.max(
+            recovered.commitPosition().index(),
+            metadata == null ? 0 : Metadata.decodeMetadata(metadata).getCommitIndex());
     coverage = logs.getCoverage();
     movedTail = new MovedTailMonitor(logs);
     leases = new LeaseMessageMonitor(logs, self, bootId);
@@ -177,7 +180,9 @@ public final class ProcessMonitor {
       // The followers' fsyncs can commit an entry that this replica has not yet sent to its disk.
       LogPosition position = records.getLast().entry().getPosition();
       records.forEach(record -> movedTail.observeFeedEntry(record.entry(), last));
-      logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
+      if (!isReplayOfAcceptedLoss(records.getLast().entry())) {
+        logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
+      }
       records.forEach(this::observeFeedRecord);
     }
   }
@@ -216,7 +221,12 @@ public final class ProcessMonitor {
       case LOG_TRUNCATED -> coverage.countState(RareState.LOG_TRUNCATED);
       case FEED_COMPLETED -> coverage.countState(RareState.FEED_GAP_CLOSED);
       case SNAPSHOT_INSTALLED -> coverage.countState(RareState.SNAPSHOT_INSTALLED);
-      case DISK_FLAGGED, EMPTY_DISK_FLAGGED -> promotion.observeFlag(detail);
+      case DISK_FLAGGED, EMPTY_DISK_FLAGGED -> {
+        if (detail.contains("voted for a recovery") && logs.mayRecoveryLoseCommitAfter(last)) {
+          disk.observeRecoveryVote();
+        }
+        promotion.observeFlag(detail);
+      }
       case DISK_VOUCHED_FOR -> {
         promotion.observeVerification();
         countDurableEntries();
@@ -248,8 +258,8 @@ public final class ProcessMonitor {
 
   /** A start applies its log up to its saved commit index, before it can hear of any loss. */
   private boolean isReplayOfAcceptedLoss(LogEntry entry) {
-    return entry.getIndex() <= savedCommitIndex
-        && logs.isDiscarded(entry.getIndex())
+    return entry.getLastIndex() <= savedCommitIndex
+        && logs.isDiscarded(entry.getLastIndex())
         && !logs.isCommitted(logs.getNode(entry.getPosition()));
   }
 

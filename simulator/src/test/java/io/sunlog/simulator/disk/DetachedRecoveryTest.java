@@ -18,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which detached feed records from before a recovery are attached. */
 class DetachedRecoveryTest {
@@ -61,14 +60,16 @@ class DetachedRecoveryTest {
     assertThat(getAttachedIndexes()).isEqualTo(IndexSet.ofRange(1, Math.min(keptIndex, 500)));
   }
 
+  /** A recovery of protocol 2 is in no state, and may have kept the records or discarded them. */
   @Test
-  @ExpectedToFail(value = "LOSS-27", withExceptions = AssertionError.class)
-  void recordsThatARecoveryOfProtocol2KeptNeedNoCopyOfItsEntry() throws IOException {
+  void recordsAreNotServedIfNothingShowsWhatTheRecoveryKept() throws IOException {
     loseRecoveryEntry();
+    List<String> detachedFiles = listDetachedFiles();
 
     attachSegments();
 
-    assertThat(getAttachedIndexes()).isEqualTo(DETACHED_INDEXES);
+    assertThat(getAttachedIndexes()).isEqualTo(IndexSet.EMPTY);
+    assertThat(listDetachedFiles()).isNotEmpty().isEqualTo(detachedFiles);
   }
 
   @Test
@@ -148,6 +149,10 @@ class DetachedRecoveryTest {
       inspector.attachDetachedFeed(lostIndexes);
       return StorageFixture.readInspectedIndexes(inspector, 500);
     }
+  }
+
+  private List<String> listDetachedFiles() throws IOException {
+    return disk.listFiles().stream().filter(name -> name.startsWith("detached-")).sorted().toList();
   }
 
   private void loseRecoveryEntry() throws IOException {

@@ -16,12 +16,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.Heartbeat;
 import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,24 @@ class CommitWitnessTest extends RollbackScenario {
     assertThat(getReporters(COMMIT_UNREACHABLE)).contains(SEOUL, LONDON_1).doesNotHaveDuplicates();
     assertNoReadIsAnswered(SEOUL, LONDON_1);
     assertSaleSurvives();
+  }
+
+  @Test
+  void recoveryEndsTheWaitForASaleThatEveryHolderHasLost() {
+    sellSeatAndRollBackSeoul();
+    long saleIndex = cluster.getAppliedEntries().getLast().entry().getIndex();
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2);
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(15));
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+
+    Outcome report = awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(false)));
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertThat(new String(((Outcome.Completed) report).detail(), StandardCharsets.UTF_8))
+        .contains("disks: tokyo-1, tokyo-2.", "through index " + saleIndex + " were committed");
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex()).isGreaterThan(saleIndex + 1000);
   }
 
   @Test

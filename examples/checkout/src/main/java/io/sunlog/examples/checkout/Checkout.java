@@ -11,12 +11,9 @@ import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.WriteEntry;
-import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
-import io.sunlog.client.SunlogException;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,16 +56,13 @@ record Checkout(
 
   /**
    * Returns the order id; "failed: " and a reason; or "missing: " and the id of an order that no
-   * longer exists, and whose charge stays because nothing shows that the cluster lost it.
+   * longer exists, and whose charge stays because the feed cannot show that a refund is due.
    */
   String completeCheckout() throws IOException {
     requireSameEventAndBuyer();
     // A saved result does not skip buySeats, because the cluster may have lost its order since.
     String result = buySeats();
     boolean purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
-    if (purchased) {
-      savePurchaseLogTime(result);
-    }
     executeOnce("result", () -> result);
     List<String> savedResults = readSavedResults();
     // After a restore, another session can purchase the hold again, under a new order id.
@@ -93,31 +87,9 @@ record Checkout(
     }
   }
 
-  /** The sale does not depend on the feed: after a failed read, the next run tries again. */
-  private void savePurchaseLogTime(String orderId) throws IOException {
-    if (store.findValue(getLogTimeKey(orderId)).isEmpty()) {
-      for (LogEntry entry :
-          readEntry(parseIndex(orderId)).response().getLogPage().getEntriesList()) {
-        if (entry.hasWrite()) {
-          store.saveIfAbsent(getLogTimeKey(orderId), Long.toString(entry.getLogTimeMs()));
-        }
-      }
-    }
-  }
-
-  private String getLogTimeKey(String orderId) {
-    return cart.id() + ".log-time-" + orderId;
-  }
-
   /** An order id is "o" and the log index of its purchase. */
   private static long parseIndex(String orderId) {
     return Long.parseLong(orderId.substring(1));
-  }
-
-  /** Reads the feed's entry at {@code index}, or with 0 the first one kept. */
-  private Result<LogPage> readEntry(long index) {
-    var request = ReadLogRequest.newBuilder().setFrom(index).setLimit(1);
-    return client.getInventory().readLog(request.build());
   }
 
   /** Returns the first result, and each order id that has replaced it since. */
@@ -237,91 +209,59 @@ record Checkout(
     if (orderId.startsWith(FAILED)) {
       return failure;
     }
-    Result<LogPage> result = readEntry(parseIndex(orderId));
+    var request = ReadLogRequest.newBuilder().setFrom(parseIndex(orderId)).setLimit(1);
+    Result<LogPage> result = client.getInventory().readLog(request.build());
     LogPage page = result.response().getLogPage();
-    if (page.hasLostAfter() || page.getEntriesList().stream().anyMatch(LogEntry::hasRecovery)) {
-      return findReplacementId(orderId).orElse(failure);
+    if (page.hasLostAfter() || hasRecovery(page)) {
+      return classifyLostOrder(orderId, failure);
     }
-    if (result.getReason().equals("log_compacted")) {
-      return hasLogTimeDecreased(orderId)
-          ? findReplacementId(orderId).orElse(failure)
-          : MISSING + orderId;
-    }
-    return result.getValueOrThrow().getEntriesCount() > 0 ? orderId : MISSING + orderId;
+    boolean isCompacted = result.getReason().equals("log_compacted");
+    return !isCompacted && result.getValueOrThrow().getEntriesCount() > 0
+        ? orderId
+        : MISSING + orderId;
   }
 
   /**
    * Searches the feed after {@code lostOrderId} for another session's purchase with this buyer and
-   * payment. The feed has it even if the shop has removed its order.
+   * payment, which it has even if the shop has removed that order. Returns {@code failure} only if
+   * the feed has every entry since the loss.
    */
-  private Optional<String> findReplacementId(String lostOrderId) throws IOException {
+  private String classifyLostOrder(String lostOrderId, String failure) {
     var request =
         ReadLogRequest.newBuilder().setEvent(cart.eventId()).setFrom(parseIndex(lostOrderId));
     long lastIndex = Long.MAX_VALUE;
+    boolean isComplete = true;
     while (request.getFrom() <= lastIndex) {
       Result<LogPage> result = client.getInventory().readLog(request.build());
       LogPage page;
       if (GAP_REASONS.contains(result.getReason())) {
-        page = readRetainedPage(request.build());
+        page = result.response().getLogPage();
+        isComplete &= hasRecovery(page) || page.getLostThrough() + 1 == page.getNextIndex();
       } else {
         page = result.getValueOrThrow();
         lastIndex = Math.min(lastIndex, result.getIndex());
       }
       for (LogEntry entry : page.getEntriesList()) {
-        WriteEntry write = entry.getWrite();
-        String paymentReference =
-            write.getRequest().hasCreateOrder()
-                ? write.getRequest().getCreateOrder().getPaymentReference()
-                : write.getRequest().getPurchaseHold().getPaymentReference();
-        String buyer =
-            write.getRequest().hasCreateOrder()
-                ? write.getRequest().getCreateOrder().getBuyer()
-                : write.getRequest().getPurchaseHold().getBuyer();
-        if (write.getResult().hasOrderResult()
-            && buyer.equals(cart.buyer())
-            && paymentReference.equals(cart.id())) {
-          return Optional.of(write.getResult().getOrderResult().getOrderId());
+        if (isOwnPurchase(entry.getWrite())) {
+          return entry.getWrite().getResult().getOrderResult().getOrderId();
         }
       }
       request.setFrom(page.getNextIndex());
     }
-    return Optional.empty();
+    return isComplete ? failure : MISSING + lostOrderId;
   }
 
-  /**
-   * Each replica has its own retention. Returns the page of any replica that retains the index of
-   * {@code request}, or else the shortest gap.
-   */
-  private LogPage readRetainedPage(ReadLogRequest request) throws IOException {
-    try (ChangeFeed feed = client.openChangeFeed(request)) {
-      var page = LogPage.newBuilder();
-      while (feed.getNextIndex() == request.getFrom()) {
-        page.addAllEntries(feed.pollEntries(Duration.ofMillis(100)));
-      }
-      return page.setNextIndex(feed.getNextIndex()).build();
-    } catch (SunlogException e) {
-      if (!GAP_REASONS.contains(e.getResponse().getReason())) {
-        throw e;
-      }
-      return e.getResponse().getLogPage();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("interrupted during the feed read from " + request.getFrom(), e);
-    }
+  private static boolean hasRecovery(LogPage page) {
+    return page.getEntriesList().stream().anyMatch(LogEntry::hasRecovery);
   }
 
-  /**
-   * Detects the loss of {@code orderId} in a restore by e15b2a44, which has no {@code lost_after}.
-   * Log time never decreases in one history, and a restore continues it from the backup.
-   */
-  private boolean hasLogTimeDecreased(String orderId) throws IOException {
-    long purchaseLogTimeMillis =
-        Long.parseLong(store.findValue(getLogTimeKey(orderId)).orElse("0"));
-    return readEntry(0).getValueOrThrow().getEntriesList().stream()
-        .anyMatch(
-            entry ->
-                entry.getIndex() > parseIndex(orderId)
-                    && entry.getLogTimeMs() < purchaseLogTimeMillis);
+  private boolean isOwnPurchase(WriteEntry write) {
+    var order = write.getRequest().getCreateOrder();
+    var purchase = write.getRequest().getPurchaseHold();
+    boolean isOrder = write.getRequest().hasCreateOrder();
+    return write.getResult().hasOrderResult()
+        && cart.buyer().equals(isOrder ? order.getBuyer() : purchase.getBuyer())
+        && cart.id().equals(isOrder ? order.getPaymentReference() : purchase.getPaymentReference());
   }
 
   private Optional<String> findOrderId() {

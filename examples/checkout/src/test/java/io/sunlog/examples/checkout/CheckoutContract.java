@@ -33,7 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,7 +43,6 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a checkout program against a real server, and sends it SIGKILL between its steps. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -63,7 +62,6 @@ abstract class CheckoutContract {
   private String card = "visa";
   private String silentEndpoints = "";
   private String buyer = BUYER;
-  private String peerEndpoints = "";
   private final List<TestServer> peers = new ArrayList<>();
 
   abstract List<String> getCommand();
@@ -321,7 +319,7 @@ abstract class CheckoutContract {
   }
 
   @Test
-  void doesNotRefundAReplacementThatOnlyOtherReplicasRetain() throws Throwable {
+  void doesNotRefundAReplacementThatTheRetentionHasDeleted() throws Throwable {
     runAfterRecovery(
         "charge",
         2,
@@ -332,9 +330,8 @@ abstract class CheckoutContract {
           while (!inventory.readLog(read.setLimit(1).build()).getReason().equals("log_compacted")) {
             inventory.appendRecord(ByteString.copyFrom(new byte[60_000])).getValueOrThrow();
           }
-          peers.forEach(peer -> peerEndpoints += "," + peer.endpoint());
 
-          assertThat(killAfterStep("done")).isEqualTo(orderId);
+          assertThat(killAfterStep("done")).isEqualTo("missing: " + readSavedValue("result"));
           assertThat(getPaymentFile("refund")).doesNotExist();
         });
   }
@@ -374,47 +371,60 @@ abstract class CheckoutContract {
     }
   }
 
+  /** The second restore has deleted the entries that could show a replacement. */
   @Test
-  void refundsACompletedCheckoutWhoseOrderTheRestoreBeforeTheLastLost() throws Exception {
-    assertRefundAfterTwoRestores(UnaryOperator.identity());
-  }
-
-  @Test
-  @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
-  void refundsAnOrderThatARestoreOfProtocol2Lost() throws Exception {
-    // The image has no lost indexes, and its log time has passed that of the purchase.
-    assertRefundAfterTwoRestores(
-        image ->
-            new StateImage(
-                image.index(),
-                image.logTimeMillis() + Duration.ofMinutes(5).toMillis(),
-                image.version(),
-                image.stateMachine()));
-  }
-
-  private void assertRefundAfterTwoRestores(UnaryOperator<StateImage> secondImageEditor)
-      throws Exception {
+  void reportsAnOrderAsMissingThatTheRestoreBeforeTheLastLost() throws Exception {
     Backup withoutOrder = takeBackup();
-    assertPaidOrder(killAfterStep("done"));
+    String orderId = killAfterStep("done");
     restoreBackup(withoutOrder);
-    Backup second = takeBackup();
-    restoreBackup(
-        new Backup(
-            second.clusterId(), second.creationTime(), secondImageEditor.apply(second.image())));
+    restoreBackup(takeBackup());
+
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertSeatCounts(0, 0);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void refundsAnOrderOfASiblingRestoreWithHigherIndexes() throws Exception {
+    assertRefundAfterSiblingRestore(true);
+  }
+
+  @Test
+  void refundsAnOrderOfASiblingRestoreWithLowerIndexes() throws Exception {
+    assertRefundAfterSiblingRestore(false);
+  }
+
+  /** Restores one backup twice, and loses the cluster that has made the sale. */
+  private void assertRefundAfterSiblingRestore(boolean isSiblingHigher) throws Exception {
+    // After the restores of other tests, the sibling could have forked before the feed's start.
+    stopServer();
+    startFirstServer();
+    createEvent();
+    Backup withoutOrder = takeBackup();
+    var configurations = new TreeMap<Long, NodeConfiguration>();
+    for (int count = 0; count < 2; count++) {
+      NodeConfiguration configuration = createConfiguration();
+      configurations.put(Restorer.restoreBackup(withoutOrder, configuration), configuration);
+    }
+    var ordered = isSiblingHigher ? configurations.descendingMap() : configurations;
+    stopServer();
+    startServer(ordered.firstEntry().getValue());
+    assertPaidOrder(killAfterStep("done"));
+    stopServer();
+    startServer(ordered.lastEntry().getValue());
 
     assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
-    assertSeatCounts(0, 0);
     assertThat(getPaymentFile("refund")).exists();
   }
 
   @Test
-  void refundsAnOrderThatARestoreWithoutLostAfterLost() throws Exception {
+  void reportsAnOrderAsMissingThatARestoreWithoutLostAfterLost() throws Exception {
     Backup withoutOrder = takeBackup();
-    assertPaidOrder(killAfterStep("done"));
+    String orderId = killAfterStep("done");
     restoreWithoutLostAfter(withoutOrder);
 
-    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
-    assertThat(getPaymentFile("refund")).exists();
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
   }
 
   @Test
@@ -529,13 +539,12 @@ abstract class CheckoutContract {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-8", withExceptions = AssertionError.class)
   void doesNotRefundARemovedReplacementThatHasLeftTheFeed() throws Exception {
     restoreHoldOfCompletedCheckout();
     inventory.refundOrder(id, purchaseInAnotherSession(id), BUYER).getValueOrThrow();
     restoreBackup(takeBackup());
 
-    killAfterStep("done");
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + readSavedValue("result"));
     assertThat(getPaymentFile("refund")).doesNotExist();
   }
 
@@ -573,9 +582,7 @@ abstract class CheckoutContract {
       builder.addReplica(
           "replica-" + replica, "local", "127.0.0.1", addresses.get(replica).getPort());
     }
-    if (self == 0) {
-      builder.setFeedRetention(1 << 20, Duration.ofDays(1));
-    }
+    builder.setFeedRetention(1 << 20, Duration.ofDays(1));
     return builder.buildConfiguration();
   }
 
@@ -629,14 +636,7 @@ abstract class CheckoutContract {
     List<String> command = new ArrayList<>(getCommand());
     command.addAll(
         List.of(
-            silentEndpoints + endpoint + peerEndpoints,
-            directory.toString(),
-            id,
-            id,
-            buyer,
-            "2",
-            card,
-            "--step"));
+            silentEndpoints + endpoint, directory.toString(), id, id, buyer, "2", card, "--step"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     List<String> lines = new ArrayList<>();
     try {
