@@ -189,7 +189,8 @@ public final class Replica {
             router,
             applier,
             administrator,
-            new DisasterRecovery(context, local, recovery, candidate));
+            new DisasterRecovery(
+                context, local, recovery, candidate, () -> applier.getState().getLostIndexes()));
     gateway =
         new Gateway(
             context,

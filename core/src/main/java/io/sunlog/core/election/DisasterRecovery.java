@@ -3,6 +3,7 @@ package io.sunlog.core.election;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.IndexRanges;
+import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.peer.PeerTable;
@@ -12,6 +13,8 @@ import io.sunlog.core.request.RecoveryToken;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +28,21 @@ public final class DisasterRecovery {
   private final LocalState local;
   private final Recovery recovery;
   private final Candidate candidate;
+  private final Supplier<IndexSet> lostIndexes;
   private @Nullable Loss offeredLoss;
   private long offeredRandomBits;
 
   public DisasterRecovery(
-      ReplicaContext context, LocalState local, Recovery recovery, Candidate candidate) {
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      Candidate candidate,
+      Supplier<IndexSet> lostIndexes) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
     this.candidate = candidate;
+    this.lostIndexes = lostIndexes;
   }
 
   /** Returns whether {@code request} is a step of a {@link Request.Recover}. */
@@ -83,21 +92,30 @@ public final class DisasterRecovery {
     if (getLoss().equals(offeredLoss) && token.randomBits() == offeredRandomBits) {
       candidate.confirmRecovery();
     }
-    return generation > token.generation()
-            && local.terms().hasRecentLeaderMessage()
-            && candidate.isElectable()
-            && isRecoveryEntryReplicated()
-        ? createCompletion(
-            "The cluster has recovered in term "
-                + generation
-                + ". The log continues at a new index range. Client ids and data directories from"
-                + " before the recovery are refused.")
-        : null;
+    List<IndexSet.Range> skipped = lostIndexes.get().ranges();
+    if (generation <= token.generation()
+        || !local.terms().hasRecentLeaderMessage()
+        || !candidate.isElectable()
+        || skipped.isEmpty()
+        || !isRecoveryEntryReplicated(skipped.getLast().last() + 1)) {
+      return null;
+    }
+    long certainIndex = skipped.getLast().first() - 1;
+    return createCompletion(
+        certainIndex,
+        ("The cluster has recovered in term %d. The entries through index %d keep their indexes."
+                + " Any later ones of the surviving log follow the recovery entry at index %d, with"
+                + " new ids. Client ids and data directories from before the recovery are refused.")
+            .formatted(generation, certainIndex, skipped.getLast().last() + 1));
   }
 
-  /** The entry is at the log's base until a compaction. At first only the winner's feed has it. */
-  private boolean isRecoveryEntryReplicated() {
-    long index = local.log().getBase().index();
+  /**
+   * At first only the winner's feed has the recovery entry at {@code index} and the moved entries.
+   * They end at the log's base until a compaction.
+   */
+  private boolean isRecoveryEntryReplicated(long index) {
+    long lastIndex = Math.max(index, local.log().getBase().index());
+    IndexSet entries = IndexSet.ofRange(index, lastIndex);
     PeerTable peers = local.peers();
     int holderCount =
         peers.countPeers(
@@ -105,8 +123,8 @@ public final class DisasterRecovery {
                 peers.isConnected(
                     peer,
                     heartbeat ->
-                        heartbeat.feed().lastIndex() >= index
-                            && !heartbeat.feed().getMissing().containsIndex(index)));
+                        heartbeat.feed().lastIndex() >= lastIndex
+                            && heartbeat.feed().getMissing().intersectWith(entries).isEmpty()));
     return holderCount
         >= Math.min(
             context.getMembership().getMinReplicationQuorum(), context.getReplicaCount() - 1);
@@ -150,6 +168,7 @@ public final class DisasterRecovery {
               .formatted(context.getReplicaId(bestPeer.replica())));
     }
     return createCompletion(
+        candidate.findCertainIndex(),
         "Empty, damaged or old disks: "
             + describeFlaggedReplicas()
             + ". "
@@ -176,9 +195,8 @@ public final class DisasterRecovery {
                 .formatted(certainIndex + 1, lastIndex);
   }
 
-  private Outcome createCompletion(String text) {
-    return new Outcome.Completed(
-        candidate.findCertainIndex(), text.getBytes(StandardCharsets.UTF_8));
+  private static Outcome createCompletion(long certainIndex, String text) {
+    return new Outcome.Completed(certainIndex, text.getBytes(StandardCharsets.UTF_8));
   }
 
   private String describeFlaggedReplicas() {

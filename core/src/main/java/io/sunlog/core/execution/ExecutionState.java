@@ -264,7 +264,7 @@ public final class ExecutionState {
     WriteId id = change.id();
     SessionTable.Execution execution =
         sessions.applyCommand(
-            entry.getIndex(),
+            entry.getIndex() - movedOffset,
             new Payload.ClientCommand(
                 id.clientId(),
                 id.sequence(),

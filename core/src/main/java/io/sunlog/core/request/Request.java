@@ -142,14 +142,8 @@ public sealed interface Request {
    * Outcome.Completed} with UTF-8 text as the detail, which says what may be lost. It changes
    * nothing unless {@code confirmed}: the gateway then executes a {@link PrepareRecovery} and a
    * {@link ConfirmRecovery}.
-   *
-   * @param wallClockMicros the caller's clock, in microseconds since 1970, or 0 if it has none
    */
-  record Recover(boolean confirmed, long wallClockMicros) implements Administration {
-    public Recover(boolean confirmed) {
-      this(confirmed, 0);
-    }
-  }
+  record Recover(boolean confirmed) implements Administration {}
 
   private static int findFirstInRegion(Membership membership, int replica) {
     OperatorCommand.validateReplica(membership, replica);

@@ -94,12 +94,10 @@ final class RequestCodec {
 
   private static void writeRecover(Request.Recover recover, WireWriter writer) {
     writer.writeBoolean(recover.confirmed());
-    writer.writeVarLong(recover.wallClockMicros());
   }
 
   private static Request.Recover readRecover(WireReader reader) {
-    return new Request.Recover(
-        reader.readBoolean("confirmed"), reader.readVarLong("wallClockMicros"));
+    return new Request.Recover(reader.readBoolean("confirmed"));
   }
 
   static void writeToken(RecoveryToken token, WireWriter writer) {

@@ -226,7 +226,7 @@ public final class MessageGenerator {
         new Request.ExecuteChange(nextChange("")),
         new Request.PrepareRecovery(new Request.Recover(true)),
         new Request.ConfirmRecovery(new Request.Recover(true), nextToken()),
-        new Request.Recover(random.nextBoolean(), nextCount()));
+        new Request.Recover(random.nextBoolean()));
   }
 
   private List<Outcome> generateOutcomes() {
@@ -415,7 +415,7 @@ public final class MessageGenerator {
           new Payload.InitialSettings(nextSettings()),
           nextChange(""),
           nextChange("région"),
-          new Payload.Recovery(nextCount()),
+          new Payload.Recovery(nextCount(), nextCount()),
           new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
           new Payload.ActivateGrant(nextCount()),
           new Payload.Retention(1L + nextSmallCount()),

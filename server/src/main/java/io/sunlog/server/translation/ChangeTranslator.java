@@ -17,7 +17,6 @@ import io.sunlog.inventory.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
@@ -45,7 +44,7 @@ public final class ChangeTranslator {
     if (request.hasGetPolicy()) {
       return new Request.ReadPolicy();
     } else if (request.hasRecover()) {
-      return translateRecovery(request.getRecover(), now);
+      return translateRecovery(request.getRecover());
     }
     OperatorCommand command = translateCommand(request, now);
     OptionalLong revision = ChangeFields.readExpectedRevision(request);
@@ -83,6 +82,7 @@ public final class ChangeTranslator {
     } else if (outcome instanceof Outcome.Completed completed && request.hasRecover()) {
       response.setRecovery(
           RecoveryReport.newBuilder()
+              .setLastCertainIndex(completed.index())
               .setText(new String(completed.detail(), StandardCharsets.UTF_8)));
     }
     return response;
@@ -99,9 +99,8 @@ public final class ChangeTranslator {
     };
   }
 
-  private Request.Administration translateRecovery(RecoverRequest request, Instant now) {
-    var recover =
-        new Request.Recover(request.getConfirm(), ChronoUnit.MICROS.between(Instant.EPOCH, now));
+  private Request.Administration translateRecovery(RecoverRequest request) {
+    var recover = new Request.Recover(request.getConfirm());
     boolean hasToken = !request.getToken().isEmpty();
     if (!request.getPrepare() && !hasToken) {
       return recover;

@@ -114,7 +114,8 @@ class UncommittedTailTest extends Scenario {
 
     assertThat(requestRecovery(false))
         .contains("entries %d to %d are uncertain".formatted(saleIndex, saleIndex), "tokyo-2");
-    assertThat(requestRecovery(true)).contains("has recovered");
+    assertThat(requestRecovery(true))
+        .contains("has recovered", "through index %d keep".formatted(saleIndex - 1));
 
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
