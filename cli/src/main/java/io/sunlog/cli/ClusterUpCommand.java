@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +70,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   private @Nullable Path backupFile;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException, TimeoutException {
     Topology topology = topologyFile == null ? null : Topology.load(topologyFile);
     ClusterOptions options = new ClusterOptions(directory, topology, basePort, settings);
     if (secure) {
@@ -80,8 +81,12 @@ final class ClusterUpCommand implements Callable<Integer> {
       Backup backup = Backup.readFile(backupFile, new InventoryFactory());
       options = options.withDataInitializer(file -> restoreBackup(backup, file));
     }
+    Map<String, String> lastSettings = LocalCluster.readLastSettings(options);
     try (ShutdownGuard _ = new ShutdownGuard()) {
       LocalCluster.start(options);
+    }
+    if (lastSettings != null) {
+      ClusterSettings.changeSettings(directory, lastSettings, settings);
     }
     ClusterFile cluster = ClusterFile.read(directory);
     json.printResult(spec.commandLine().getOut(), cluster, formatCluster(cluster));

@@ -2,6 +2,7 @@ package io.sunlog.bench.cluster;
 
 import io.sunlog.bench.cluster.ClusterState.ProcessState;
 import io.sunlog.bench.topology.Topology;
+import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The files of a local cluster, and the lock that serializes changes to them. */
 final class ClusterDirectory {
@@ -153,6 +155,20 @@ final class ClusterDirectory {
     for (String id : replicaIds) {
       Files.createFile(getDataDirectory(id).resolve(BOOTSTRAP_PERMIT_FILE));
     }
+  }
+
+  /** Returns the settings of the last start, or null if there was none. */
+  @Nullable Map<String, String> readSettings(String replicaId) throws IOException {
+    Path file = getConfigurationFile(replicaId);
+    if (!Files.exists(file)) {
+      return null;
+    }
+    Map<String, String> settings = new LinkedHashMap<>();
+    YamlValue.read(file)
+        .findValue("settings")
+        .ifPresent(
+            values -> values.asMap().forEach((key, value) -> settings.put(key, value.asString())));
+    return settings;
   }
 
   /** Writes the configuration files of the relay and of all replicas. */

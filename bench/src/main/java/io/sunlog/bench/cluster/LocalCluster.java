@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -61,6 +62,13 @@ public final class LocalCluster {
   /** Returns the topology that {@link #start} would run with these options. */
   public static Topology selectTopology(ClusterOptions options) throws IOException {
     return new ClusterStarter(new ClusterDirectory(options.directory())).selectTopology(options);
+  }
+
+  /** Returns the settings with which the directory of {@code options} last started, or null. */
+  public static @Nullable Map<String, String> readLastSettings(ClusterOptions options)
+      throws IOException {
+    return new ClusterDirectory(options.directory())
+        .readSettings(selectTopology(options).getReplicaIds().getFirst());
   }
 
   /** Attaches to the cluster that was started in {@code directory}. */

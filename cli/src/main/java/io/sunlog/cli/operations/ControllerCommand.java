@@ -13,7 +13,9 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +50,26 @@ public final class ControllerCommand {
   @Command(name = "resume", description = "Let the controller make changes again.")
   void resumeController(@Mixin RemoteOptions remote) throws IOException {
     setPolicy(remote, SetPolicyRequest.newBuilder().setPaused(false), "The controller is running.");
+  }
+
+  @Command(name = "set", description = "Change cluster-wide settings, all or none.")
+  void changeSettings(
+      @Parameters(
+              paramLabel = "KEY=VALUE",
+              arity = "1..*",
+              description = "As in a configuration file, such as min_replication_quorum=4.")
+          Map<String, String> settings,
+      @Mixin RemoteOptions remote)
+      throws IOException, InterruptedException, TimeoutException {
+    PolicyChange change;
+    try {
+      change = PolicyChange.parseSettings(settings);
+    } catch (IllegalArgumentException invalid) {
+      throw remote.createUsageError(String.valueOf(invalid.getMessage()));
+    }
+    try (SunlogClient client = remote.connectClient()) {
+      remote.printResult(change.executeChange(client, remote.getTimeout()), _ -> "Changed.");
+    }
   }
 
   @Command(name = "pin", description = "Fix one or more of the controller's choices.")

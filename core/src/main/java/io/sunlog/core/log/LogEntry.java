@@ -175,6 +175,14 @@ public final class LogEntry {
     return new LogEntry(copy.put(encoded, intentOffset, remainingBytes).array(), indexCount);
   }
 
+  /** Returns this entry at another {@code index} and {@code term}, without decoding its payload. */
+  public LogEntry withPosition(long index, long term) {
+    byte[] copy = encoded.clone();
+    LONGS.set(copy, 0, index);
+    LONGS.set(copy, TERM_OFFSET, term);
+    return new LogEntry(copy, indexCount);
+  }
+
   /** Returns whether this entry holds one or more commands of clients, without decoding it. */
   public boolean isClientCommand() {
     return isBatch()

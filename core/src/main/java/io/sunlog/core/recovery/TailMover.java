@@ -7,6 +7,7 @@ import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the uncertain tail of a log for the indexes that follow a recovery entry.
@@ -30,19 +31,21 @@ record TailMover(StateMachine stateMachine, int leader) {
     for (LogEntry original : tail) {
       wallClock = wallClock.advanceTo(original);
       for (LogEntry entry : original.expandCommands()) {
-        moved.add(
-            LogEntry.create(
-                    entry.getIndex() + offset,
-                    recoveryEntry.getTerm(),
-                    entry.getLogTimeMillis(),
-                    movePayload(entry.decodePayload(), moveIndex))
-                .withWallTime(wallClock.computeWallTime(entry)));
+        long index = entry.getIndex() + offset;
+        Payload payload = movePayload(entry.decodePayload(), moveIndex);
+        LogEntry copy =
+            payload == null
+                ? entry.withPosition(index, recoveryEntry.getTerm())
+                : LogEntry.create(
+                    index, recoveryEntry.getTerm(), entry.getLogTimeMillis(), payload);
+        moved.add(copy.withWallTime(wallClock.computeWallTime(entry)));
       }
     }
     return moved;
   }
 
-  private Payload movePayload(Payload payload, LongUnaryOperator moveIndex) {
+  /** Returns null if the bytes stay, as those of an earlier release must: they have no encoder. */
+  private @Nullable Payload movePayload(Payload payload, LongUnaryOperator moveIndex) {
     return switch (payload) {
       case Payload.ClientCommand client ->
           new Payload.ClientCommand(
@@ -61,7 +64,7 @@ record TailMover(StateMachine stateMachine, int leader) {
           Payload.ActivateGrant _,
           Payload.RevokeGrant _ ->
           new Payload.NoOp(leader);
-      default -> payload;
+      default -> null;
     };
   }
 }

@@ -23,6 +23,7 @@ import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.invariant.RareState;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,9 +131,12 @@ class ControllerTest extends Scenario {
     startCluster();
     TuningPolicy pins =
         new TuningPolicy(false, ReplicaSets.of(LONDON_1), 5, ReadStrategy.QUORUM, true, true);
-    for (TuningPolicy.Setting setting : TuningPolicy.Setting.CLUSTER_WIDE) {
-      awaitOk(cluster.submitRequest(SEOUL, new ChangePolicy(setting, pins.getValue(setting))));
-    }
+    awaitOk(
+        cluster.submitRequest(
+            SEOUL,
+            new ChangePolicy(
+                TuningPolicy.Setting.CLUSTER_WIDE.stream()
+                    .collect(Collectors.toMap(setting -> setting, pins::getValue)))));
     pollUntil("the pinned leader", () -> cluster.findLeader() == LONDON_1);
 
     getReplica(LONDON_1).wipeDisk();
