@@ -142,24 +142,32 @@ func (checker *Checker) replayFeed() {
 			}
 			replicationQuorum, readQuorum = w, r
 		case "policy":
-			setting, value := toString(body["setting"]), toString(body["value"])
-			if value == "auto" || value == "none" {
-				value = ""
-			}
-			checker.changes[index] = setting + "=" + value
-			switch setting {
-			case "controller":
-				policy["paused"] = value == "false"
-			case "replication_quorum":
-				policy["pinned_"+setting] = parseID('w', "w"+value)
-			case "excluded_leaders":
-				policy[setting] = value
-			default:
-				policy["pinned_"+setting] = value
+			settings := toObject(body["settings"])
+			for setting, text := range settings {
+				value := toString(text)
+				if value == "auto" || value == "none" {
+					value = ""
+				}
+				// The first leader logs all settings, and the workload changes one at a time.
+				if len(settings) == 1 {
+					checker.changes[index] = setting + "=" + value
+				}
+				switch setting {
+				case "controller":
+					policy["paused"] = value == "false"
+				case "replication_quorum":
+					policy["pinned_"+setting] = parseID('w', "w"+value)
+				case "min_replication_quorum":
+					policy[setting] = parseID('w', "w"+value)
+				case "excluded_leaders":
+					policy[setting] = value
+				default:
+					policy["pinned_"+setting] = value
+				}
 			}
 			checker.policyIndexes, checker.policies = append(checker.policyIndexes, index), append(checker.policies, encodeJSON(normalizeObject(policy)))
 		case "operator_action":
-			if action := strings.Replace(toString(body["action"]), "keep_", "move_", 1); action != "refuse_request" {
+			if action := toString(body["action"]); action != "refuse_request" {
 				checker.changes[index] = action + "=" + toString(body["target"])
 			}
 		}
@@ -300,7 +308,7 @@ func (checker *Checker) checkAttempts() {
 		if !isDecided(attempt.Outcome) {
 			checker.counts["outcome "+attempt.Outcome+" "+attempt.Reason]++
 		}
-		expectedStatus := map[string]int{"ok": 200, "rejected": 409, "invalid": 400}[attempt.Outcome] + map[string]int{"overloaded": 503, "no_leader": 503, "timeout": 504, "session_expired": 410, "superseded": 410}[attempt.Reason]
+		expectedStatus := map[string]int{"ok": 200, "rejected": 409, "invalid": 400}[attempt.Outcome] + map[string]int{"overloaded": 503, "no_leader": 503, "timeout": 504, "session_expired": 410}[attempt.Reason]
 		if attempt.Outcome == "rejected" && attempt.Sequence == 0 {
 			expectedStatus = 404
 		}
@@ -384,6 +392,10 @@ func describeChange(attempt *Attempt) string {
 	return "default" // The record omits default values.
 }
 
+func findFirstStart(attempts []*Attempt) int {
+	return slices.MinFunc(attempts, func(first, second *Attempt) int { return first.Start - second.Start }).Start
+}
+
 func (checker *Checker) checkChanges() {
 	attemptsByChange, owners := map[int][]*Attempt{}, map[int]int{}
 	for _, attempt := range checker.Attempts {
@@ -400,9 +412,9 @@ func (checker *Checker) checkChanges() {
 	var undecided []int
 	for _, id := range slices.Sorted(maps.Keys(attemptsByChange)) {
 		var first *Attempt
-		for _, attempt := range attemptsByChange[id][1:] {
+		for _, attempt := range attemptsByChange[id] {
 			checker.counts["change copies"]++
-			if attempt.Outcome != "ok" && attempt.Outcome != "invalid" {
+			if attempt.Outcome != "ok" && attempt.Outcome != "invalid" && attempt.Outcome != "rejected" {
 				continue
 			}
 			if first == nil {
@@ -417,14 +429,14 @@ func (checker *Checker) checkChanges() {
 				checker.reportViolation("O7 lost_change", "%s, the log has %q", checker.formatAttempt(first), checker.changes[first.Index])
 			}
 			owners[first.Index] = id
-		} else if len(attemptsByChange[id]) > 1 && (first == nil || first.Operation == "move_leader") {
+		} else if first == nil {
 			undecided = append(undecided, id)
 		}
 	}
 	latestStarts := map[string]int{}
 	for _, index := range slices.Sorted(maps.Keys(checker.changes)) {
 		for slot := len(undecided) - 1; slot >= 0 && owners[index] == 0; slot-- {
-			if prepare := attemptsByChange[undecided[slot]][0]; matchesEntry(prepare, index) && prepare.Start < checker.appendTimes[index] {
+			if attempts := attemptsByChange[undecided[slot]]; matchesEntry(attempts[0], index) && findFirstStart(attempts) < checker.appendTimes[index] {
 				owners[index] = undecided[slot]
 				undecided = slices.Delete(undecided, slot, slot+1)
 			}
@@ -434,7 +446,7 @@ func (checker *Checker) checkChanges() {
 			continue
 		}
 		setting, _, _ := strings.Cut(checker.changes[index], "=")
-		start := attemptsByChange[owners[index]][0].Start
+		start := findFirstStart(attemptsByChange[owners[index]])
 		if start+300_000 < latestStarts[setting] {
 			checker.reportViolation("O7 undone_change", "change %d at %s", owners[index], checker.Feed[index-1])
 		}

@@ -241,7 +241,7 @@ var httpRoutes = map[string]string{
 	"get_seat_map": "GET /events/:event_id/map", "list_events": "GET /events", "get_hold": "GET /events/:event_id/holds/:hold_id",
 	"get_order": "GET /events/:event_id/orders/:order_id", "list_holds": "GET /events/:event_id/holds", "list_orders": "GET /events/:event_id/orders",
 	"read_log": "GET /log", "get_status": "GET /status", "move_leader": "POST /admin/leader", "set_policy": "POST /admin/policy",
-	"announce_sale": "POST /admin/announce", "explain_controller": "GET /admin/explain",
+	"announce_sale": "POST /admin/announce", "explain_controller": "GET /admin/explain", "get_policy": "GET /admin/policy",
 }
 
 const attemptTimeout = 8 * time.Second

@@ -477,16 +477,16 @@ func followFeed(eventID string) {
 
 var changeCount atomic.Int64
 
-// runChange makes an operator's change with a ticket, and resends that ticket later.
+// runChange makes an operator's change with a client id and a revision, and resends it later.
 func runChange(operation string, request Object, beforeCommit func()) Object {
 	attempt := Attempt{Operation: operation, Gateway: pickResponsiveGateway(), Transport: pickItem("http", "unary"), ChangeID: int(changeCount.Add(1))}
-	start := getTime()
-	response := sendAttempt(attempt, request, Object{"prepare": true})
+	clientID := callHTTP(replicas[attempt.Gateway], "create_client", nil, attemptTimeout)["client_id"]
+	response := callHTTP(replicas[attempt.Gateway], "get_policy", nil, attemptTimeout)
 	if beforeCommit != nil {
 		go beforeCommit()
 	}
-	if response["ticket"] != nil {
-		fields := Object{"ticket": response["ticket"], "ticket_delay_ms": (getTime() - start) / 1000}
+	if clientID != nil && response["revision"] != nil {
+		fields := Object{"client_id": clientID, "sequence": 1, "expected_revision": toInt(response["revision"])}
 		for range 2 {
 			resend := attempt
 			startTask(func() {
@@ -517,7 +517,7 @@ func runOperator() {
 		case draw < 93:
 			runChange("set_policy", Object{"paused": drawChance(0.15)}, nil)
 		default:
-			runChange("announce_sale", pickItem(Object{"region": pickItem(regions...), "delay_ms": 1 + random.Intn(6000)}, Object{"region": pickItem(regions...), "cancel": true}), nil)
+			runChange("announce_sale", pickItem(Object{"region": pickItem(regions...), "opens_at_ms": int(time.Now().UnixMilli()) + random.Intn(6000)}, Object{"region": pickItem(regions...), "cancel": true}), nil)
 		}
 	}
 }

@@ -161,7 +161,10 @@ public final class PeerTable {
     return peers[peer].heartbeat;
   }
 
-  /** Returns whether {@code peer} counts as disconnected. Its heartbeats and control requests are still handled. */
+  /**
+   * Returns whether {@code peer} counts as disconnected. Its heartbeats and control requests are
+   * still handled.
+   */
   public boolean isExcluded(int peer) {
     return ReplicaSets.contains(excludedPeers, peer);
   }

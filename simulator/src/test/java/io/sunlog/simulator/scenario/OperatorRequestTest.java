@@ -116,6 +116,24 @@ class OperatorRequestTest extends Scenario {
   }
 
   @Test
+  void leaderThatInstalledSnapshotRejectsAChangeWithAnOldRevision() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    Request earlier = prepareChange(SEOUL, createPin(5));
+    awaitOk(cluster.submitRequest(SEOUL, createPin(3)));
+    getReplica(LONDON_1).wipeDisk();
+    startRecordLoad(TOKYO_1, ofMillis(20), 4096);
+    cluster.runFor(ofSeconds(3));
+    stopLoad();
+    healCluster();
+    moveLeader(LONDON_1);
+
+    assertMismatch(cluster.submitRequest(LONDON_1, earlier));
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(LONDON_1);
+    assertThat(cluster.getStatus(LONDON_1).policy().pinnedReplicationQuorum()).isEqualTo(3);
+  }
+
+  @Test
   void pinFromBeforeRestartOfAllReplicasDoesNotUndoLaterPin() {
     startCluster();
     cluster.runFor(ofSeconds(30));

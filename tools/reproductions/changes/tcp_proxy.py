@@ -1,1 +1,0 @@
-../clients/tcp_proxy.py
