@@ -42,6 +42,7 @@ public record ChangeResult(Code code, long index, long value, String objection) 
     return code == Code.APPLIED && index == entryIndex;
   }
 
+  @SuppressWarnings("EnumOrdinal") // CODES is the inverse.
   public byte[] encodeResult() {
     byte[] text = objection.getBytes(StandardCharsets.UTF_8);
     ByteOutput output = new ByteOutput(32);
