@@ -5,6 +5,7 @@ import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
@@ -41,6 +42,7 @@ class CommitWitnessTest extends RollbackScenario {
     sellSeatAndRollBackSeoul();
     if (witnessesLosePower) {
       applyToReplicas(SimulatedReplica::losePower, WITNESSES);
+      cluster.runFor(ofSeconds(1));
       applyToReplicas(SimulatedReplica::startProcess, WITNESSES);
     }
 
@@ -93,6 +95,17 @@ class CommitWitnessTest extends RollbackScenario {
 
     assertThat(commitsAfter(ofMillis(500), SEAT)).isTrue();
     assertThat(commitsAfter(ofMillis(400), SEAT + 1)).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void idleLeaderWithoutWitnessesStepsDown() {
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+
+    cluster.runFor(ofMillis(2300));
+
+    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
     healAndCheckHistory();
   }
 

@@ -51,7 +51,7 @@ class CopiedDirectoryTest extends RollbackScenario {
     MemoryFileSystem tokyoBackup = getReplica(TOKYO_2).copyDisk();
     MemoryFileSystem seoulBackup = getReplica(SEOUL).copyDisk();
     sellSeat(TOKYO_1, SEAT);
-    getReplica(TOKYO_2).restoreFiles(tokyoBackup);
+    restoreOnNewMachine(getReplica(TOKYO_2), tokyoBackup);
     getReplica(SEOUL).rollBackDisk(seoulBackup);
     getReplica(TOKYO_1).killProcess();
     cluster.runFor(ofMillis(500));

@@ -6,6 +6,7 @@ import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.Heartbeat;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -41,12 +42,24 @@ abstract class RollbackScenario extends Scenario {
     List<Envelope> heartbeats = recordMessages(isFrom(TOKYO_1).and(hasType(Heartbeat.class)));
     cluster.awaitCondition("a heartbeat of the leader", () -> !heartbeats.isEmpty());
     MemoryFileSystem backup = getReplica(TOKYO_1).copyDisk();
-    sellSeat(TOKYO_1, SEAT);
+    sellSeatWithoutAnnouncingItsCommit();
     rollback.accept(getReplica(TOKYO_1), backup);
     applyToReplicas(SimulatedReplica::startDrain, TOKYO_2, SEOUL);
     cluster.runFor(ofMillis(100));
     network.healAllLinks();
     getReplica(TOKYO_1).startProcess();
+  }
+
+  /** No peer of tokyo-1 learns of the commit, so no heartbeat of theirs reports it. */
+  void sellSeatWithoutAnnouncingItsCommit() {
+    long earlierIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    long term = cluster.getStatus(TOKYO_1).term();
+    network.dropMessages(
+        envelope ->
+            envelope.message() instanceof Append append
+                && append.term() == term
+                && append.commitIndex() > earlierIndex);
+    sellSeat(TOKYO_1, SEAT);
   }
 
   void assertSaleSurvives() {

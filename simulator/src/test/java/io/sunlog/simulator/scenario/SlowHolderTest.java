@@ -410,8 +410,18 @@ class SlowHolderTest extends CrashedHoldersScenario {
     MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     network.cutLink(TOKYO_2, SEOUL);
+    // One commit covers the tail and the sale, and tokyo-2 does not learn of it.
+    Rule acknowledgements =
+        network.holdMessages(isFrom(SEOUL).and(hasType(Message.AppendAccepted.class)));
     appendLongTail();
-    sellSeatAndKillHolders();
+    Call sale = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    network.cutLink(TOKYO_1, TOKYO_2);
+    acknowledgements.releaseMessages();
+    saleIndex = awaitOk(sale).getResponse().getIndex();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
+    cluster.runFor(ofMillis(500));
+    network.healAllLinks();
     network.capBandwidth(TOKYO_2, UPLINK_BYTES_PER_SECOND, ofMinutes(5));
     getReplica(SEOUL).rollBackDisk(earlierDisk);
   }
