@@ -15,6 +15,7 @@ write it went on, and left `outdated-mark` behind. Five classes of about 930 lin
 
 - The watermark holds the metadata and the last log position. Those compare across directories: a wiped disk that has rejoined has a later rejoin entry
   than every earlier directory. A directory is behind if its position, its term, or the value that peers compare is lower.
+- Terms do not order epochs, so a directory of an ancestor or a sibling of the watermark's epoch is behind, and one of a descendant is not.
 - Only a voter writes it. That one rule replaces `PromiseDetector`, the retirement of marks, and the replacement of `identity` by a start that must not lower a mark.
 - A failed read or write stops the replica, like one of the data directory.
 - Two slots replace the second copy within a sector, and hold the whole acknowledged state after a torn write.
@@ -35,6 +36,12 @@ These were judged by reasoning, unless a test is named.
 | Refuse the start if the file is corrupt | Needs an operator. Reporting damage is as safe, and a rejoin repairs it |
 | Ignore a volume snapshot beside its directory in the inspection, as before | That guess was LOSS-53. The message now says how to read an older copy on purpose |
 
+## A fault at integration
+
+The disk counter was built at the same time, and is stored in `periodic-metadata`, outside the log. The watermark recorded it, but the start compared the log's
+metadata, so every restart counted as a rollback. The comparison now reads that file too (`ExternalWatermarkTest.lostPeriodicWriteIsARollback`).
+Ignoring the counter was rejected: a periodic write stores the witnessed commit position, which is a promise.
+
 ## Costs
 
 - A clone of a cluster and a replica that has moved to a copy leave the same records, so ending LOSS-33 brings back the first half of
@@ -43,6 +50,8 @@ These were judged by reasoning, unless a test is named.
 - An older file copy on the same machine is now damaged, and no longer only a copy. So it needs a rejoin, where replies from all peers sufficed.
   Two tests of `CopiedDirectoryTest` failed for that reason, and now restore the copy after a reboot, where the inode check is still the only local evidence.
 - A full or failed runtime directory stops a replica that used to keep running.
+- The logs that cffc894 and e15b2a44 formed have no random id until this release gives them one. Two of those with equal ids share a watermark until then,
+  and a snapshot from before that change is compared with the watermark of that time, so only the peers may expose it.
 - A stopped replica loses its watermark once 1,024 others have been written on its machine.
 
 `CopyDetector` keeps its inode check, and `RollbackRepair` its conditions: a watermark is still only a lower bound after a run on another machine.

@@ -5,15 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sunlog.core.log.LogId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The small files that describe a data directory: its owner, and any damage found in it. */
 final class DirectoryRecords {
-  /** An identity file of an earlier version is replaced, and not changed in place. */
-  static final int MIN_RAISED_VERSION = 2;
-
   private static final int MAX_TEXT_CHARS = 4000;
   private static final char SEPARATOR = '\0';
 
@@ -28,9 +23,6 @@ final class DirectoryRecords {
   /** Returns the owner that the existing identity file names, or null if the file is corrupt. */
   static @Nullable StorageIdentity readIdentity(FileSystem fileSystem) throws IOException {
     String stored = readText(fileSystem, FileKind.IDENTITY);
-    if (stored == null) {
-      stored = readTornIdentity(fileSystem);
-    }
     String[] fields = stored == null ? new String[0] : stored.split(String.valueOf(SEPARATOR), -1);
     try {
       return switch (fields.length) {
@@ -53,15 +45,9 @@ final class DirectoryRecords {
     return Records.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length);
   }
 
-  /**
-   * Returns whether the existing identity file is intact, and throws if it names another owner. It
-   * completes a torn {@link #raiseIdentityVersion}.
-   */
+  /** Returns whether the existing identity file is intact, and throws if it names another owner. */
   boolean verifyIdentity() throws IOException {
     StorageIdentity stored = readIdentity(fileSystem);
-    if (identity.equals(stored) && readText(fileSystem, FileKind.IDENTITY) == null) {
-      raiseIdentityVersion();
-    }
     if (stored == null || stored.equals(identity)) {
       return stored != null;
     }
@@ -101,49 +87,9 @@ final class DirectoryRecords {
     }
   }
 
+  /** Writes the present format version, by which earlier releases refuse the directory. */
   void writeIdentity() throws IOException {
     writeText(FileKind.IDENTITY, encodeIdentity());
-  }
-
-  /**
-   * Makes earlier releases refuse the directory by its format version. The file is changed in
-   * place, because marks belong to its id. A torn write leaves the ids readable: see {@link
-   * #readTornIdentity}.
-   */
-  void raiseIdentityVersion() throws IOException {
-
-    ByteBuffer header = FileKind.IDENTITY.encodeHeader(encodeIdentity().getBytes(UTF_8));
-    try (FileSystem.File file = fileSystem.openFile(FileKind.IDENTITY.getName())) {
-      file.write(header.limit(FileKind.HEADER_BYTES), 0);
-      file.sync();
-    }
-  }
-
-  /**
-   * Returns the text of the identity file if each of its bytes is that of the text's record before
-   * or after {@link #raiseIdentityVersion}, and otherwise null. Of all checksums, 81 are accepted.
-   */
-  private static @Nullable String readTornIdentity(FileSystem fileSystem) throws IOException {
-    ByteBuffer stored;
-    try (FileSystem.File file = fileSystem.openFile(FileKind.IDENTITY.getName())) {
-      stored = Records.readRange(file, 0, FileKind.MAX_HEADER_BYTES);
-    }
-    if (stored.limit() < FileKind.HEADER_BYTES) {
-      return null;
-    }
-    stored.position(FileKind.HEADER_BYTES);
-    byte[] text = Records.readBytes(stored, stored.remaining());
-    List<ByteBuffer> versions =
-        IntStream.rangeClosed(MIN_RAISED_VERSION, FileKind.FORMAT_VERSION)
-            .mapToObj(version -> FileKind.IDENTITY.encodeVersionedHeader(version, text))
-            .toList();
-    for (int offset = 0; offset < FileKind.HEADER_BYTES; offset++) {
-      int byteOffset = offset;
-      if (versions.stream().noneMatch(header -> header.get(byteOffset) == stored.get(byteOffset))) {
-        return null;
-      }
-    }
-    return new String(text, UTF_8);
   }
 
   /** Returns the description in the existing damage file. */

@@ -115,12 +115,9 @@ final class DirectoryRecovery {
     try {
       writer.recoverPeriodicMetadata();
       copyDetector.recordFiles(writer.getTail());
-      if (version < DirectoryRecords.MIN_RAISED_VERSION || records.lacksLogId()) {
+      if (version < FileKind.FORMAT_VERSION || records.lacksLogId()) {
         records.writeIdentity();
-      } else if (version < FileKind.FORMAT_VERSION) {
-        records.raiseIdentityVersion();
       }
-
       RecoveredState state =
           new RecoveredState(
               damage,

@@ -4,6 +4,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sunlog.core.disk.LostState;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.state.Metadata;
 import java.io.Closeable;
@@ -99,15 +100,22 @@ final class ExternalWatermark implements Closeable {
     }
     LogPosition position = slot.state().lastPosition();
     Metadata marked = Metadata.decodeMetadata(slot.state().metadata());
-    if (!position.isAfter(log.getHighestPosition())
+    Epoch.Relation relation = metadata.getEpoch().getRelationTo(marked.getEpoch());
+    if (relation == Epoch.Relation.DESCENDANT) {
+      // A recovery has accepted the loss, and its terms can be lower than those of a lost disk.
+      return Verdict.UNKNOWN;
+    }
+    if (relation == Epoch.Relation.SAME
+        && !position.isAfter(log.getHighestPosition())
         && metadata.getTerm() >= marked.getTerm()
         && !marked.getMark(position).isAfter(metadata.getMark(log.getHighestPosition()))) {
       return new Verdict(true, null);
     }
     log.reportRollback(
         path,
-        "this replica had reached index %d of term %d, at %s"
-            .formatted(position.index(), position.term(), marked.getMark(position)));
+        "this replica had reached index %d of term %d in epoch %s, at %s"
+            .formatted(
+                position.index(), position.term(), marked.getEpoch(), marked.getMark(position)));
     return new Verdict(false, slot.state());
   }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The watermark through power losses, errors, wipes and several rollbacks. */
 class ExternalWatermarkTest {
   private static final String ROLLBACK = "this replica had reached index";
+  private static final Epoch ROOT = Epoch.createRoot(1, 1);
   private static final int SLOT_BYTES = 8192;
 
   /** The directory of a start between the last acknowledgement and a rollback. */
@@ -163,6 +164,31 @@ class ExternalWatermarkTest {
 
     assertThat(recoverState(volume).damage()).contains(ROLLBACK);
     assertThat(recoverState(wiped).damage()).isNull();
+  }
+
+  /** Terms and indexes do not order the directories of different epochs. */
+  @Test
+  void recoveryExposesAnAncestorAndASiblingWithLaterTerms() throws IOException {
+    MemoryFileSystem ancestor = writeDirectory(ROOT, 9, new MemoryFileSystem(3));
+    MemoryFileSystem sibling =
+        writeDirectory(ROOT.createDescendant(3, 2), 9, new MemoryFileSystem(3));
+
+    MemoryFileSystem recovered = writeDirectory(ROOT.createDescendant(5, 2), 2, runtimeDirectory);
+
+    assertThat(recoverState(ancestor).damage()).contains(ROLLBACK);
+    assertThat(recoverState(sibling).damage()).contains(ROLLBACK);
+    assertThat(recoverState(recovered).watermarkValid()).isTrue();
+  }
+
+  @Test
+  void watermarkOfALostDiskSaysNothingAboutALaterEpoch() throws IOException {
+    writeLog(storage, createVoter(9, 1), List.of());
+
+    RecoveredState state =
+        recoverState(writeDirectory(ROOT.createDescendant(3, 2), 2, new MemoryFileSystem(3)));
+
+    assertThat(state.damage()).isNull();
+    assertThat(state.watermarkValid()).isFalse();
   }
 
   @Test
@@ -302,6 +328,15 @@ class ExternalWatermarkTest {
     return directory;
   }
 
+  private static MemoryFileSystem writeDirectory(Epoch epoch, long term, FileSystem watermarks)
+      throws IOException {
+    MemoryFileSystem directory = new MemoryFileSystem(4);
+    Metadata metadata = createVoter(term, 1);
+    metadata.enterEpoch(epoch);
+    writeLog(openStorage(directory, watermarks), metadata, createEntries(1, 12));
+    return directory;
+  }
+
   private String getWatermarkName() throws IOException {
     assertThat(runtimeDirectory.listFiles()).hasSize(1);
     return runtimeDirectory.listFiles().getFirst();
@@ -314,6 +349,7 @@ class ExternalWatermarkTest {
   static Metadata createVoter(long term, long rejoinIndex) {
     Metadata metadata = new Metadata(null, 3);
     metadata.raiseTerm(term);
+    metadata.enterEpoch(ROOT);
     metadata.recordRejoin(new LogPosition(1, rejoinIndex));
     return metadata;
   }

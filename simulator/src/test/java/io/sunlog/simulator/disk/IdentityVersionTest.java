@@ -12,13 +12,12 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The first start on a directory of an earlier release raises {@code identity} in place. */
+/** The first start on a directory of an earlier release raises the version of {@code identity}. */
 @ParameterizedClass
 @ValueSource(ints = {2, 3})
 class IdentityVersionTest {
   private static final StorageOptions OPTIONS = StorageFixture.createOptions(4096);
   private static final String FILE_NAME = "identity";
-  private static final int HEADER_BYTES = 16;
   private static final int VERSION_OFFSET = 12;
 
   @Parameter int earlierVersion;
@@ -26,35 +25,23 @@ class IdentityVersionTest {
   private final MemoryFileSystem original = new MemoryFileSystem(1);
 
   @Test
-  void tornWriteIsCompletedWithoutDamageOrANewFileId() throws IOException {
+  void powerLossAtAnyOperationOfThatStartIsNoDamage() throws IOException {
     byte[] raisedIdentity = createDirectoryAndRaiseCopy();
-    for (int writtenBytes = 8; writtenBytes <= HEADER_BYTES; writtenBytes++) {
-      MemoryFileSystem disk = copyWithPrefix(raisedIdentity, writtenBytes);
+    boolean crashed = true;
+    for (int operationCount = 0; crashed; operationCount++) {
+      MemoryFileSystem disk = original.copy();
+      disk.scheduleCrash(operationCount);
+      try {
+        recoverDamage(disk);
+        crashed = false;
+      } catch (IOException e) {
+        assertThat(e).hasStackTraceContaining(MemoryFileSystem.CrashException.class.getName());
+      }
+      disk.losePower();
 
-      assertThat(recoverDamage(disk)).isNull();
-
+      assertThat(recoverDamage(disk)).as("operation %d", operationCount).isNull();
       disk.losePower();
       assertThat(readIdentity(disk)).isEqualTo(raisedIdentity);
-      assertThat(disk.getFileId(FILE_NAME)).isEqualTo(original.getFileId(FILE_NAME));
-    }
-  }
-
-  @Test
-  void writeThatIsTornWithinTheChecksumIsNoDamage() throws IOException {
-    byte[] raisedIdentity = createDirectoryAndRaiseCopy();
-    for (int writtenBytes = 0; writtenBytes < 8; writtenBytes++) {
-      assertThat(recoverDamage(copyWithPrefix(raisedIdentity, writtenBytes))).isNull();
-    }
-  }
-
-  @Test
-  void bitFlipInTheIdsOfATornFileIsDamage() throws IOException {
-    byte[] raisedIdentity = createDirectoryAndRaiseCopy();
-    for (int bit = HEADER_BYTES * Byte.SIZE; bit < raisedIdentity.length * Byte.SIZE; bit++) {
-      MemoryFileSystem disk = copyWithPrefix(raisedIdentity, 6);
-      disk.flipBit(FILE_NAME, bit / Byte.SIZE, bit % Byte.SIZE);
-
-      assertThat(recoverDamage(disk)).contains("identity is corrupt");
     }
   }
 
@@ -76,12 +63,6 @@ class IdentityVersionTest {
     assertThat(recoverDamage(copy)).isNull();
     assertThat(readIdentity(copy)).isEqualTo(currentIdentity).isNotEqualTo(readIdentity(original));
     return readIdentity(copy);
-  }
-
-  private MemoryFileSystem copyWithPrefix(byte[] identity, int length) throws IOException {
-    MemoryFileSystem disk = original.copy();
-    disk.openFile(FILE_NAME).write(ByteBuffer.wrap(identity, 0, length), 0);
-    return disk.copy();
   }
 
   private static String recoverDamage(MemoryFileSystem disk) throws IOException {
