@@ -374,7 +374,9 @@ public final class ReplicatedLog {
 
   /** Trims the cache, among the entries up to {@code index}, which are durable and applied. */
   public void evictThrough(long index) {
-    long maxBytes = getBytesAfter(index) + context.getLimits().logCacheBytes();
+    // A recovery applies the uncommitted entries at other indexes.
+    long maxBytes =
+        getBytesAfter(Math.min(index, commitIndex)) + context.getLimits().logCacheBytes();
     while (getBytesAfter(cache.getFirstIndex() - 1) > maxBytes) {
       lastEvictedEntry = cache.getEntry(cache.getFirstIndex());
       cache.removeFirst();

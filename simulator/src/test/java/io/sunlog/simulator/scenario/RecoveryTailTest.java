@@ -173,6 +173,22 @@ class RecoveryTailTest extends Scenario {
   }
 
   @Test
+  void tailThatExceedsTheLogCacheIsMoved() {
+    builder.setLimits(SmallLimits.LIMITS);
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    for (int count = 0; count < 8; count++) {
+      submitWrite(TOKYO_1, InventoryRequests.appendRecord(SmallLimits.LIMITS.logCacheBytes() / 4));
+    }
+    cluster.runFor(ofSeconds(6));
+
+    recoverFrom(TOKYO_1);
+
+    assertThat(findRecovery().movedCount()).isGreaterThan(4);
+    healAndCheckHistory();
+  }
+
+  @Test
   void emptyDisksThatDeposedLeaderHasFilledDoNotConfirmItsTail() {
     useShortLinks();
     startCluster();
