@@ -25,3 +25,5 @@ If one of those three is also unreachable or replaced, a read starts at the old 
 `ExpiredGapTest.readStartsAfterTheGapThatOnlyOnePeerReportsAsDeleted` is expected to fail.
 
 **Tests.** `ExpiredGapTest` and `FeedTest.restartKeepsThePrefixThatTheSizeLimitDeletedExpired` fail without the fix, as did `returning_replica_serves_expired_prefix.py` in both modes.
+
+**Ended** by [the retention index](retention-index.md), which replaced this mechanism.

@@ -36,3 +36,5 @@ Both cases of `ChangeFeedTest.waitsForAnIsolatedReplicaThatRetainsTheIndex` fail
 
 A replica without such a status still gets only the client timeout, as the manual of e15b2a44 says. A silent endpoint looks the same whether or not it has the index, so one rule must serve both.
 Waiting for it was rejected by reasoning: with one dead replica, no new client would ever get `log_compacted`, which is this bug's first symptom. `waitsForAHolderThatHasNeverAnsweredTheClient` is expected to fail.
+
+**Ended** by [the retention index](retention-index.md), which replaced this mechanism.

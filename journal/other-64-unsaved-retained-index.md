@@ -9,3 +9,5 @@
 **Open.** No fix was tried. Deleting only if the volume is full would stop a replica at a quota again, and would leave the case of a disk that stays full.
 
 **Test.** `FeedMaintenanceFaultTest.expiredRecordsAreNoDamageIfTheRetainedIndexCannotBeSaved` is expected to fail.
+
+**Ended** by [the retention index](retention-index.md), which replaced this mechanism.

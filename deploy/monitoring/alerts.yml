@@ -129,7 +129,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The change feed of {{ $labels.replica }} is near its size limit, which deletes entries before the retention period ends."
+          summary: "The change feed of {{ $labels.replica }} is near its size limit, which expires entries before the retention period ends."
 
       - alert: SunlogCertificateExpiring
         expr: sunlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400

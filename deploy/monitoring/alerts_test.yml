@@ -367,7 +367,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, replica: a}
             exp_annotations:
-              summary: "The change feed of a is near its size limit, which deletes entries before the retention period ends."
+              summary: "The change feed of a is near its size limit, which expires entries before the retention period ends."
 
   - name: "SunlogMemoryBudgetLow and SunlogMemoryBudgetExhausted: both precede the first rejection"
     interval: 1m

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A ChangeFeed reports log_compacted although an isolated replica retains the index (J7, F9).
+"""A ChangeFeed reports log_compacted for an index that an isolated replica serves after its return (J7, F9).
 
 The control isolates no replica, so all of them delete the index.
 """
 import json
+import time
 
 from harness import IS_CONTROL, require_condition, run_scenario, wait_until
 
@@ -26,8 +27,17 @@ def run_case(environment):
     response = json.loads(cluster.run_cli("log", "--from", 1, "--json", check=False).stdout)
     print(response)
     require_condition(IS_CONTROL or get_first_index(2) == 1, "east-3 has deleted index 1")
-    expected_reason = "log_compacted" if IS_CONTROL else "feed_unavailable"
-    return response["reason"] != expected_reason and f"the feed reports {response['reason']}; expected {expected_reason}"
+    if response["reason"] != "log_compacted":
+        return f"the feed reports {response['reason']}; expected log_compacted"
+    cluster.inject_fault("heal")
+
+    def read_first_entry():
+        page = cluster.send_http("/v1/log?from=1", replica_index=2)
+        return page["outcome"] != "unknown" and page
+
+    wait_until(read_first_entry, 30, "the return of east-3")
+    time.sleep(1)
+    return read_first_entry()["outcome"] == "ok" and "east-3 serves index 1"
 
 
 run_scenario(run_case)

@@ -15,11 +15,8 @@ def find_violation(cluster, replica):
     if cluster.read_with_retries(replica, "/v1/log?event=gig").get("reason") != "log_compacted":
         return f"{replica} serves the start of an event's incomplete history"
     backup = cluster.run_cli("backup", cluster.root / f"{replica}.backup", "--endpoints", f"127.0.0.1:{cluster.ports[replica] - 1}")
-    if replica == "seoul-1" and not IS_CONTROL:
-        first_record = cluster.run_cli("log", "--backup", cluster.root / f"{replica}.backup", "--from", 1, "--limit", 1)
-        if first_record.returncode != 0:
-            return f"the backup of {replica} omits its records before the gap: {first_record.stderr.strip()}"
-        return (backup.returncode != 1 or "has a gap" not in backup.stderr) and f"the backup of {replica} reports no gap"
+    if cluster.read_with_retries(replica, "/v1/log?from=1").get("reason") != "log_compacted":
+        return f"{replica} serves an index below the retention index"
     return backup.returncode != 0 and backup.stderr.strip()
 
 

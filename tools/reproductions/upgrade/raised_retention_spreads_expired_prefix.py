@@ -26,8 +26,7 @@ def run_test():
         for replica in cluster.ids:
             page = cluster.read_with_retries(replica, "/v1/log?limit=50")
             result = write_backup(cluster, replica, f"{replica}.backup")
-            # The returning replica's backup has its old records, and so reports the gap.
-            if "truncated_before" not in page or result.returncode != (1 if replica == "seoul-1" else 0):
+            if "truncated_before" not in page or result.returncode != 0:
                 violations.append(f"{replica}: truncated_before {page.get('truncated_before')}, backup exit code {result.returncode}")
         return violations
 

@@ -169,6 +169,7 @@ public final class FeedTranslator {
       case Payload.Retention(long firstIndex) ->
           entry.setPolicy(
               PolicyEntry.newBuilder()
+                  .putSettings(RETENTION_SETTING, Long.toString(firstIndex))
                   .setSetting(RETENTION_SETTING)
                   .setValue(Long.toString(firstIndex)));
       case Payload.Recovery(long lastKeptIndex, long movedCount) ->

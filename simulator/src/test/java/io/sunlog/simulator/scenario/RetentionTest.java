@@ -3,6 +3,7 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,7 +129,7 @@ class RetentionTest extends Scenario {
     while (findLowestExpiryIndex(getReplicasExcept(SEOUL)) == retentionIndex) {
       appendRecords(1);
     }
-    cluster.runFor(ofSeconds(240));
+    cluster.runFor(ofMinutes(4));
     assertFeedsStartAt(retentionIndex, getReplicasExcept(SEOUL));
 
     cluster.runFor(ofSeconds(60));
