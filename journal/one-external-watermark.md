@@ -28,7 +28,7 @@ These were judged by reasoning, unless a test is named.
 |---|---|
 | A random token in each directory, with byte offsets | Needs a new token at each doubtful start, which is the old scheme with another key |
 | Learners write it too | A start on an old snapshot erases the evidence, and one on a copy makes the intact volume look old (HANG-78). Planted bug `learner-writes-watermark` |
-| The log id and the replica id as the whole key | A log id derives from the cluster id unless it is configured, as in every older configuration and embedded program. Two such clusters on one machine would flag each other, so the key has the bootstrap's random id too |
+| The log id and the replica id as the key, as first planned | A log id derives from the cluster id unless it is configured, as in every older configuration and embedded program. Two such clusters on one machine would flag each other, and a start that adds a `log_id` would miss the watermark (`rollbackIsDetectedAtTheStartThatAddsALogId`). The key is the cluster id, the random id of the log's root epoch, and the replica id |
 | The current epoch in the key | A directory from before a recovery would pass its own old watermark |
 | Run as a learner while the watermark fails | Needs a new state in the core, and such a replica counts as failed anyway. A stop is what an operator's monitoring already notices |
 | Fall back to the temporary directory if `/dev/shm` is not writable, as before | A later start would read the other directory, and miss the watermark. The choice now depends only on whether `/dev/shm` exists |

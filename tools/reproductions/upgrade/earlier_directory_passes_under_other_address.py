@@ -27,10 +27,10 @@ def run_test():
         path.write_text(json.dumps(configuration))
         cluster.start_replicas(victim)
         wait_until(lambda: "term" in cluster.get_status(victim), 90, "the start", 0.3)
-        evidence = poll_until(lambda: cluster.find_log_lines(victim, "DISK_COPY_DETECTED"), 3, 0.3)
+        evidence = poll_until(lambda: cluster.find_log_lines(victim, "this replica had reached index"), 3, 0.3)
         log_step(evidence)
         if IS_CONTROL:
-            return evidence and "the current directory counts as a copy"
+            return evidence and "the current directory counts as rolled back"
         return not evidence and "the directory from before the wipe counts as current"
 
 

@@ -205,12 +205,15 @@ final class ExternalWatermark implements Closeable {
     return newest;
   }
 
-  /** The bootstrap's random id separates the clusters whose log id derives from one cluster id. */
+  /**
+   * The bootstrap's random id identifies the log. The log id would not: several logs can derive it
+   * from one cluster id, and a directory without one takes a configured one.
+   */
   private String computeName(Metadata metadata) {
     String key =
         String.join(
             "\0",
-            identity.logId().toString(),
+            identity.clusterId(),
             Long.toString(metadata.getEpoch().getRootId()),
             identity.replicaId());
     String label = identity.replicaId().replaceAll("[^A-Za-z0-9._-]", "_");

@@ -10,11 +10,13 @@ import io.sunlog.core.disk.LostState;
 import io.sunlog.core.disk.RecoveredState;
 import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.DiskMark;
 import io.sunlog.core.state.Metadata;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -189,6 +191,21 @@ class ExternalWatermarkTest {
 
     assertThat(state.damage()).isNull();
     assertThat(state.watermarkValid()).isFalse();
+  }
+
+  @Test
+  void rollbackIsDetectedAtTheStartThatAddsALogId() throws IOException {
+    StorageIdentity identity =
+        new StorageIdentity(
+            StorageFixture.IDENTITY.clusterId(),
+            StorageFixture.IDENTITY.replicaId(),
+            LogId.parseId("00000000-0000-4000-8000-000000000001"));
+
+    Storage restarted =
+        Storage.open(
+            newerSnapshot, runtimeDirectory, identity, StorageFixture.createOptions(4096), _ -> {});
+
+    assertThat(restarted.getRecoveredState().damage()).contains(ROLLBACK);
   }
 
   @Test
