@@ -61,6 +61,13 @@ public final class LogClock {
     nanos += stepNanos - maxStepNanos >= MIN_JUMP_NANOS ? maxStepNanos : stepNanos;
   }
 
+  /** Records that the log has a new entry, from whose time a command can become due. */
+  public void recordEntry() {
+    for (PeerClock peer : peers) {
+      peer.recordEntry();
+    }
+  }
+
   /**
    * Records a reply that arrived at {@code bootNanos}. Discards a proven drift from its sender, and
    * a proven gain of any rate on more than half of the replying peers.

@@ -36,8 +36,10 @@ final class PeerClock {
   private long lowerOffsetNanos;
   private long upperOffsetNanos;
 
-  /** The lowest lower bound of this comparison. No entry was created at a lower offset. */
+  /** A lower bound on the offset at every entry of this comparison, such as that of a hold. */
   private long floorNanos;
+
+  private boolean hasEntrySinceReply;
 
   /** The lowest upper bound of this comparison. An offset above it is a proven gain. */
   private long ceilingNanos;
@@ -51,6 +53,8 @@ final class PeerClock {
     long lowerNanos = upperNanos - Math.max(0, bootNanos - sample.sentNanos());
     long elapsedNanos = logNanos - replyLogNanos;
     long silenceNanos = bootNanos - replyBootNanos;
+    boolean hasNewEntry = hasEntrySinceReply;
+    hasEntrySinceReply = false;
     boolean newStart = sample.peerBootId() != bootId;
     bootId = sample.peerBootId();
     peerNanos = sample.peerNanos();
@@ -74,13 +78,20 @@ final class PeerClock {
     long omittedNanos = Math.max(0, silenceNanos - elapsedNanos);
     upperOffsetNanos = Math.min(upperOffsetNanos + driftNanos, upperNanos);
     lowerOffsetNanos = Math.min(lowerOffsetNanos - driftNanos - omittedNanos, upperNanos);
-    floorNanos = Math.min(floorNanos + toleranceNanos, lowerOffsetNanos);
+    floorNanos += toleranceNanos;
+    if (hasNewEntry) {
+      floorNanos = Math.min(floorNanos, lowerOffsetNanos);
+    }
     lowerOffsetNanos = Math.max(lowerOffsetNanos, lowerNanos);
     ceilingNanos = Math.min(ceilingNanos + toleranceNanos, upperNanos);
     floorNanos =
         bootNanos - comparisonStartNanos < WARM_UP_NANOS
             ? lowerOffsetNanos
             : Math.max(floorNanos, ceilingNanos - MAX_LAG_NANOS);
+  }
+
+  void recordEntry() {
+    hasEntrySinceReply = true;
   }
 
   boolean hasRepliedWithin(long durationNanos, long logNanos) {

@@ -477,6 +477,7 @@ public final class ReplicatedLog {
       termStarts.add(entry.getPosition());
     }
     cache.addEntry(entry);
+    context.getLogClock().recordEntry();
     lastEntryMillis = entry.getLogTimeMillis();
     storedMillis = lastEntryMillis;
     grants.observeEntry(entry);

@@ -26,11 +26,12 @@ final class LogClockTest {
       new PriorityQueue<>(Comparator.comparingLong(Reply::arrivalMillis));
   private IntSupplier outboundMillis = () -> 10;
   private IntSupplier inboundMillis = () -> 10;
+  private boolean appendsEntries = true;
   private int gainPercent;
   private long realMillis;
   private long bootNanos;
 
-  /** The lowest offset of the log clock from real time, at which a hold could have begun. */
+  /** The lowest offset of the log clock from real time, at an entry, which may create a hold. */
   private long minOffsetNanos = Long.MAX_VALUE;
 
   /** The most by which a confirmed reading has ended such a hold early. */
@@ -61,6 +62,7 @@ final class LogClockTest {
     for (int phase = 0; phase < 100; phase++) {
       chooseDelays(random, 250);
       gainPercent = random.nextInt(-3, 11);
+      appendsEntries = random.nextBoolean();
       runFor(random.nextInt(3000));
     }
 
@@ -103,6 +105,21 @@ final class LogClockTest {
     }
   }
 
+  @Test
+  void outageWithoutEntriesDelaysNoLaterConfirmation() {
+    runFor(3000);
+    appendsEntries = false;
+    runFor(1000);
+    long lagNanos = clock.getNanos() - clock.getConfirmedNanos();
+
+    outboundMillis = () -> 3000;
+    runFor(3000);
+    outboundMillis = () -> 10;
+    runFor(4000);
+
+    assertThat(clock.getNanos() - clock.getConfirmedNanos()).isEqualTo(lagNanos);
+  }
+
   private void chooseDelays(Random random, int maxMillis) {
     int outboundBound = 1 + random.nextInt(maxMillis);
     int inboundBound = 1 + random.nextInt(maxMillis);
@@ -120,7 +137,10 @@ final class LogClockTest {
       exchangeHeartbeats();
       // Log time runs 0.1% slower than the clock.
       long realNanos = realMillis * MILLISECOND * 1001 / 1000;
-      minOffsetNanos = Math.min(minOffsetNanos, clock.getNanos() - realNanos);
+      if (appendsEntries) {
+        clock.recordEntry();
+        minOffsetNanos = Math.min(minOffsetNanos, clock.getNanos() - realNanos);
+      }
       maxEarlyNanos =
           Math.max(maxEarlyNanos, clock.getConfirmedNanos() - realNanos - minOffsetNanos);
     }

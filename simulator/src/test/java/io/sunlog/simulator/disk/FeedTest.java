@@ -106,13 +106,18 @@ class FeedTest {
     assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(1001);
   }
 
-  @Test
-  void indexesThatADirectoryOfVersion1HasDeletedAreNoGap() throws IOException {
+  /** Version 2 converted a directory's identity, but recorded no absent indexes. */
+  @ParameterizedTest(name = "converted by version 2: {0}")
+  @ValueSource(booleans = {false, true})
+  void indexesThatADirectoryOfVersion1HasDeletedAreNoGap(boolean converted) throws IOException {
     try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
       fixture.appendFeed(50, 60);
       fixture.saveSnapshot(new LogPosition(1, 60));
     }
-    FormatVersions.setVersion1(disk, "identity");
+    FormatVersions.setVersion1(disk, converted ? "feed-" : "identity");
+    if (converted) {
+      disk.deleteFile("absent-indexes");
+    }
 
     for (int start = 0; start < 2; start++) {
       try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {

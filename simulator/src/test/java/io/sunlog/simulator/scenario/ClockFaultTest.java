@@ -101,6 +101,29 @@ class ClockFaultTest extends GrantScenario {
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
   }
 
+  @ParameterizedTest(name = "stalls of {0} ms")
+  @ValueSource(ints = {0, 700, 1500})
+  void oneDistantCorrectClockKeepsHoldDespiteStallsOfItsLink(int stallMillis) {
+    startCluster();
+    long endNanos = cluster.getNowNanos() + ofSeconds(30).toNanos();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 30)));
+    Duration step = ofMillis(10);
+    repeatAction(
+        ofMillis(100),
+        () ->
+            applyToReplicas(
+                replica -> replica.stepClocks(step, step), getReplicasExcept(LONDON_1)));
+    for (int second = 0; second < 29; second++) {
+      network.delayOneWay(LONDON_1, TOKYO_1, ofMillis(second % 2 * stallMillis));
+      cluster.runFor(ofSeconds(1));
+    }
+
+    cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).minusMillis(5));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+    cluster.runFor(ofSeconds(1));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
   /** The clocks' relative rates are those of the test above, so the hold must last 31.5 s. */
   @Test
   void slowClocksOfOneReplicaLengthenHoldOnlyByTheirRate() {
