@@ -105,8 +105,19 @@ final class LeaderHealth {
     return null;
   }
 
+  /** Returns whether a replication quorum replies in time, but too few other replicas do. */
+  boolean lacksOnlyWitnesses() {
+    PeerTable peers = local.peers();
+    return hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)
+        && isBootstrapComplete()
+        && 1
+                + peers.countPeers(
+                    peer -> peers.isConnected(peer) && replicator.getWitnesses().isWitness(peer))
+            >= log.getQuorums().replicationQuorum();
+  }
+
   /** Witnesses that reply late, or whose disks are slow, only delay commits. */
-  boolean hasLostWitnesses(long timeoutNanos) {
+  private boolean hasLostWitnesses(long timeoutNanos) {
     CommitWitnesses witnesses = replicator.getWitnesses();
     PeerTable peers = local.peers();
     return witnesses.getAgeNanos() >= stall.extendTimeout(timeoutNanos)

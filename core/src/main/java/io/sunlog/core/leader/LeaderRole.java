@@ -12,7 +12,6 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.recovery.CommitWitnesses;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.replication.Replicator;
 import io.sunlog.core.snapshot.Snapshotter;
@@ -313,7 +312,7 @@ public final class LeaderRole {
       resignLeadership(active, reason);
     } else if (active.getHealth().getLinks().checkBacklog()) {
       leaveSlowLinks(active, isEligible);
-    } else if (active.getHealth().hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)) {
+    } else if (active.getHealth().lacksOnlyWitnesses()) {
       int target = findSuccessor(isEligible);
       if (target != Membership.NO_REPLICA) {
         tuner.recordForcedMove(target, "slow leader");

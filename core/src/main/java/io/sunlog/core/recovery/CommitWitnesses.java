@@ -89,6 +89,11 @@ public final class CommitWitnesses {
     return getAgeNanos() < WINDOW_NANOS;
   }
 
+  /** Returns whether the window of {@code replica} has not ended. */
+  public boolean isWitness(int replica) {
+    return windowEndNanos[replica] > context.getNowNanos() - startNanos;
+  }
+
   /**
    * Returns the time since the sending of the last heartbeat with enough witnesses, less the
    * allowance for their round trips.

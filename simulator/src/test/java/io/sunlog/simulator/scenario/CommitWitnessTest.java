@@ -28,6 +28,7 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -187,6 +188,44 @@ class CommitWitnessTest extends RollbackScenario {
 
     assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(TOKYO_2);
     assertLoadSucceeded(ofMillis(150));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderWhoseThirdPeerHasAHungDiskIsReplaced() {
+    startCluster();
+    getReplica(LONDON_1).hangDisk();
+    for (int peer : getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL, LONDON_1)) {
+      network.cutLink(TOKYO_1, peer);
+    }
+    startRecordLoad(TOKYO_2, ofMillis(20), 100);
+    cluster.runFor(ofSeconds(2));
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, LONDON_1));
+    healAndCheckHistory();
+  }
+
+  /** Entries and acknowledgements stay fast, so a replication quorum keeps advancing. */
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 3000, 8000})
+  void writesResumeIfOnlyTheLeadersHeartbeatsAreDelayed(int delayMillis) {
+    startCluster();
+    startRecordLoad(TOKYO_2, ofMillis(20), 100);
+    Predicate<Envelope> isLeadersHeartbeat = isFrom(TOKYO_1).and(hasType(Heartbeat.class));
+    int[] batchNumber = {0};
+    repeatAction(
+        ofMillis(100),
+        () -> {
+          int number = ++batchNumber[0];
+          Rule batch = network.holdMessages(isLeadersHeartbeat.and(_ -> batchNumber[0] == number));
+          cluster.scheduleAction(ofMillis(delayMillis), batch::releaseMessages);
+        });
+    cluster.runFor(ofSeconds(2));
+
+    for (int round = 0; round < 3; round++) {
+      assertWritesResume(getReplicasExcept(TOKYO_1));
+      cluster.runFor(ofSeconds(5));
+    }
     healAndCheckHistory();
   }
 

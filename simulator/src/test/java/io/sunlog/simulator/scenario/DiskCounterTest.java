@@ -5,6 +5,7 @@ import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.node.storage.FileSystem;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
@@ -79,7 +80,7 @@ class DiskCounterTest extends CrashedHoldersScenario {
     Map<String, ByteBuffer> segments = new TreeMap<>();
     for (String name : fileSystem.listFiles()) {
       if (name.startsWith("log-")) {
-        try (MemoryFileSystem.File file = fileSystem.openFile(name)) {
+        try (FileSystem.File file = fileSystem.openFile(name)) {
           ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
           file.read(content, 0);
           segments.put(name, content.flip());

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.host.Drain;
 import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.message.Lane;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.FeedChunk;
 import io.sunlog.core.message.Message.FeedExtentRequest;
@@ -516,9 +517,15 @@ class FeedHistoryTest extends Scenario {
     startCluster();
     cluster.runFor(ofSeconds(1));
     long survivingIndex = cluster.getStatus(LONDON_1).lastIndex();
-    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    // The other six get only heartbeats, so they are the witnesses that the commits need.
+    Rule transfers =
+        network.dropMessages(
+            envelope ->
+                envelope.recipient() > SEOUL && envelope.message().getLane() != Lane.CONTROL);
     saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
     appendRecords(TOKYO_1);
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    transfers.releaseMessages();
     applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2);
     damageSnapshots(SEOUL);
     cluster.runFor(ofSeconds(10));

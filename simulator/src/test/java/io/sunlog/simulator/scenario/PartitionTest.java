@@ -77,12 +77,9 @@ class PartitionTest extends Scenario {
 
     getReplica(SEOUL).killProcess();
     network.dropMessages(isTo(TOKYO_1).and(not(isFrom(TOKYO_2))));
-    // A draining replica is no target of a handoff.
-    getReplica(TOKYO_2).startDrain();
 
     assertWritesResume(getReplicasExcept(TOKYO_1, SEOUL));
     assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
-    getReplica(TOKYO_2).restartProcess();
     healAndCheckHistory();
   }
 

@@ -3,7 +3,6 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
@@ -13,6 +12,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.HeartbeatReply;
@@ -62,8 +62,13 @@ class SlowDiskTest extends Scenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "3, true"})
-  void leaderThatHearsOnlyLaggingFollowersStepsDown(int followerCount, boolean dropsChunks) {
+  @CsvSource({
+    "2, false, HANDOFF_STARTED",
+    "2, true, LEADER_STEPPED_DOWN",
+    "3, true, LEADER_STEPPED_DOWN"
+  })
+  void leaderThatHearsOnlyLaggingFollowersStepsDown(
+      int followerCount, boolean dropsChunks, ProtocolEvent expectedEvent) {
     builder.setLimits(
         new Limits.Builder()
             .setSessionWindow(256)
@@ -93,12 +98,12 @@ class SlowDiskTest extends Scenario {
 
     long startNanos = cluster.getNowNanos();
 
-    // The followers may catch up from their peers, and so allow commits, before the leader's
+    // The followers may catch up from their peers, and so allow a handoff, before the leader's
     // timeout.
-    cluster.awaitEvent(LEADER_STEPPED_DOWN);
+    cluster.awaitEvent(expectedEvent);
     assertWritesResume(getReplicasExcept(TOKYO_1));
     assertThat(cluster.getNowNanos() - startNanos).isLessThan(ofSeconds(10).toNanos());
-    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1);
+    assertThat(getReporters(expectedEvent)).containsExactly(TOKYO_1);
     healAndCheckHistory();
   }
 
