@@ -12,6 +12,13 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
+import io.sunlog.core.execution.StateLoader;
+import io.sunlog.core.support.Limits;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.Storage;
+import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.node.storage.StorageOptions;
 import java.io.File;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +27,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -107,6 +115,25 @@ class ReleasedClusterTest {
     assertRestores(backup);
   }
 
+  /** Unlike the pending announcements of a running cluster, these do not depend on the date. */
+  @Test
+  void snapshotHasTheAnnouncementThatPrecedesIt() throws Exception {
+    StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT);
+    try (Storage storage =
+        Storage.open(
+            LocalFileSystem.open(Fixture.getDataDirectory(content, 0)),
+            new StorageIdentity(expected.get("cluster_id").asText(), "a-1"),
+            StorageOptions.DEFAULT,
+            loader)) {
+      var state = loader.takeState(storage.getRecoveredState().snapshot()).getExecutionState();
+      assertThat(state.getOperatorState().getSales().sales())
+          .zipSatisfy(
+              listOpeningSeconds().limit(1).toList(),
+              (sale, seconds) ->
+                  assertThat(sale.openingMillis() / 1000.0).isCloseTo(seconds, within(1.0)));
+    }
+  }
+
   private void assertRestores(Path backup) throws Exception {
     deployment = new TestDeployment(directory.resolve("restored"), 1);
     deployment.writeFiles("");
@@ -154,7 +181,6 @@ class ReleasedClusterTest {
     }
   }
 
-  /** e15b2a44 stored no announcements. */
   private void assertAnnouncements() throws Exception {
     String json = sendRequest("/v1/admin/explain", null).get("json").asText();
     double nowSeconds = System.currentTimeMillis() / 1000.0;
@@ -164,15 +190,19 @@ class ReleasedClusterTest {
             .map(seconds -> nowSeconds + seconds.asDouble())
             .toList();
     List<Double> expectedSeconds =
-        expected.findValues("opens_at_ms").stream()
-            .map(millis -> millis.asLong() / 1000.0)
-            .filter(seconds -> seconds > nowSeconds && !archiveName.contains("e15b2a44"))
-            .toList();
+        listOpeningSeconds().filter(seconds -> seconds > nowSeconds).toList();
     assertThat(openingSeconds)
         .as(json)
         .zipSatisfy(
             expectedSeconds,
             (actual, seconds) -> assertThat(actual).isCloseTo(seconds, within(5.0)));
+  }
+
+  /** e15b2a44 stored no announcements. */
+  private Stream<Double> listOpeningSeconds() {
+    return archiveName.contains("e15b2a44")
+        ? Stream.empty()
+        : expected.findValues("opens_at_ms").stream().map(millis -> millis.asLong() / 1000.0);
   }
 
   private JsonNode resendWrite(JsonNode write) throws Exception {

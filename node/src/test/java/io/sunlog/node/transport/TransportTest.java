@@ -442,12 +442,17 @@ final class TransportTest {
         .connectRawSocket(A)
         .sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1).setShort(4, 99).setShort(6, 98));
     fixture.connectRawSocket(A).sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1).setShort(4, 1));
+    fixture
+        .connectRawSocket(A)
+        .sendBytes(encodeHandshakeOfB(200, Lane.DATA, 1).setShort(4, 3).setShort(6, 2));
 
     fixture.waitUntil(() -> endpointA.hasWarning("not a sunlog replica"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("98 to 99, and this replica 2 to 3; upgrade this replica"));
+        () -> endpointA.hasWarning("98 to 99, and this replica 4 to 4; upgrade this replica"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("1 to 1, and this replica 2 to 3; upgrade the peer"));
+        () -> endpointA.hasWarning("1 to 1, and this replica 4 to 4; upgrade the peer"));
+    fixture.waitUntil(
+        () -> endpointA.hasWarning("2 to 3, and this replica 4 to 4; upgrade the peer"));
     assertThat(endpointA.deliveries).isEmpty();
   }
 
