@@ -81,6 +81,24 @@ tail-four-replicas  4 1 2 2 0 NO_READS NONE                     none
 CASES
 }
 
+# As the first list. MAX_TERM counts the elections by all replicas, and MAX_CRASHES the disk faults
+list_identity_cases() {
+  sed 's/$/ identity.pml/' <<'CASES'
+identity-repeated-id    3 1 1 0 1 NO_READS EPOCH_ID_REPEATS            dataIsOfLeadersHistory
+identity-no-fence       3 1 2 0 1 NO_READS ANCESTOR_JOINS              dataIsOfLeadersHistory
+identity-lost-epoch     3 1 1 0 2 NO_READS DATA_WITHOUT_EPOCH_JOINS    dataIsOfLeadersHistory
+identity-any-fence      3 1 1 0 1 NO_READS UNRELATED_EPOCH_FENCES      runningClusterContinues
+identity-any-peer       3 1 1 0 2 NO_READS EMPTY_DISK_FOLLOWS_ANY_PEER emptyDiskStaysAvailable
+identity-last-vote      3 1 2 0 0 NO_READS ONLY_LAST_VOTE              voterEntersItsEpoch
+identity-earlier-epoch  3 1 2 0 0 NO_READS EARLIER_EPOCH_IS_ENTERED    voterEntersItsEpoch
+identity-empty-permits  3 1 2 0 3 NO_READS EMPTY_DISK_IS_PERMITTED     logIsBootstrappedOnce
+identity-early-write    3 1 2 0 1 NO_READS WRITE_BEFORE_CONSUMPTION    logIsBootstrappedOnce
+identity-early-consume  3 1 1 0 0 NO_READS CONSUMED_ON_ENTRY           bootstrapIsRepeatable
+identity-faults         3 1 2 0 2 NO_READS NONE                        none
+identity-elections      3 1 3 0 1 NO_READS NONE                        none
+CASES
+}
+
 run_case() {
   set -euo pipefail
   local name=$1 expected=$9 actual
@@ -112,7 +130,7 @@ run_case() {
 for program in spin gcc; do
   command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
-cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
+cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; list_identity_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
 [[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
 if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
   output_directory=$(realpath -m "$OUTPUT_DIRECTORY")
