@@ -106,6 +106,8 @@ class UnrelatedEpochTest extends Scenario {
         .map(envelope -> ((Message.Heartbeat) envelope.message()).epoch())
         .containsOnly(Epoch.NONE);
     network.releaseAllRules();
+    // A single directory of another epoch has no leader.
+    network.dropMessages(isTo(LONDON_1));
     rewriteEpoch(OTHER_EPOCH_ID, epochTerm, LONDON_1);
     cluster.runFor(ofSeconds(5));
 
