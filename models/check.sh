@@ -91,7 +91,7 @@ identity-any-fence      3 1 1 0 1 NO_READS UNRELATED_EPOCH_FENCES      runningCl
 identity-any-peer       3 1 1 0 2 NO_READS EMPTY_DISK_FOLLOWS_ANY_PEER emptyDiskStaysAvailable
 identity-last-vote      3 1 2 0 0 NO_READS ONLY_LAST_VOTE              voterEntersItsEpoch
 identity-earlier-epoch  3 1 2 0 0 NO_READS EARLIER_EPOCH_IS_ENTERED    voterEntersItsEpoch
-identity-empty-permits  3 1 2 0 3 NO_READS EMPTY_DISK_IS_PERMITTED     logIsBootstrappedOnce
+identity-empty-permits  2 0 2 0 2 NO_READS EMPTY_DISK_IS_PERMITTED     logIsBootstrappedOnce
 identity-early-write    3 1 2 0 1 NO_READS WRITE_BEFORE_CONSUMPTION    logIsBootstrappedOnce
 identity-early-consume  3 1 1 0 0 NO_READS CONSUMED_ON_ENTRY           bootstrapIsRepeatable
 identity-faults         3 1 2 0 2 NO_READS NONE                        none

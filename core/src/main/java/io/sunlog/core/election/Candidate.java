@@ -5,6 +5,7 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Candidacy;
@@ -72,7 +73,7 @@ public final class Candidate {
   private @Nullable Ballot preVote;
   private @Nullable Ballot vote;
   private long jitterNanos;
-  private long confirmedGeneration;
+  private Epoch confirmedEpoch = Epoch.NONE;
   private int leaderDistanceMillis = Candidacy.UNKNOWN_DISTANCE;
 
   /** {@code startLeadership} gets the payload of the winner's first entry. */
@@ -168,7 +169,7 @@ public final class Candidate {
 
   /** Lets this replica ask all replicas to elect it although data may be lost. */
   public void confirmRecovery() {
-    confirmedGeneration = local.metadata().getGeneration();
+    confirmedEpoch = local.metadata().getEpoch();
     sinceRecoveryConfirmation.restart();
   }
 
@@ -279,7 +280,7 @@ public final class Candidate {
     }
     boolean recoveryConfirmed =
         !sinceRecoveryConfirmation.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS)
-            && confirmedGeneration == local.metadata().getGeneration();
+            && confirmedEpoch.equals(local.metadata().getEpoch());
     boolean unanimous =
         recovery.needsUnanimousElection()
             && (recoveryConfirmed || recovery.getBootstrap().isPermittedByAll());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the operator's request to restart a cluster that has lost more than {@code f} disks. */
 public final class DisasterRecovery {
   /** The state to which a token's confirmation applies. */
-  private record Loss(long generation, LogPosition lastPosition, long certainIndex) {}
+  private record Loss(long epochTerm, LogPosition lastPosition, long certainIndex) {}
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -80,20 +80,20 @@ public final class DisasterRecovery {
       offeredRandomBits = context.getRandom().nextLong();
     }
     return new Outcome.TokenIssued(
-        new RecoveryToken(local.metadata().getGeneration(), offeredRandomBits));
+        new RecoveryToken(local.metadata().getEpoch().term(), offeredRandomBits));
   }
 
   /**
    * Never refuses, because another copy may start the recovery. A copy that arrives after the log
-   * or the generation has changed gives no confirmation: the operator has not accepted that loss.
+   * or the epoch has changed gives no confirmation: the operator has not accepted that loss.
    */
   private @Nullable Outcome executeRecovery(RecoveryToken token) {
-    long generation = local.metadata().getGeneration();
+    long epochTerm = local.metadata().getEpoch().term();
     if (getLoss().equals(offeredLoss) && token.randomBits() == offeredRandomBits) {
       candidate.confirmRecovery();
     }
     List<IndexSet.Range> skipped = lostIndexes.get().ranges();
-    if (generation <= token.generation()
+    if (epochTerm <= token.epochTerm()
         || !local.terms().hasRecentLeaderMessage()
         || !candidate.isElectable()
         || skipped.isEmpty()
@@ -106,7 +106,7 @@ public final class DisasterRecovery {
         ("The cluster has recovered in term %d. The entries through index %d keep their indexes."
                 + " Any later ones of the surviving log follow the recovery entry at index %d, with"
                 + " new ids. Client ids and data directories from before the recovery are refused.")
-            .formatted(generation, certainIndex, skipped.getLast().last() + 1));
+            .formatted(epochTerm, certainIndex, skipped.getLast().last() + 1));
   }
 
   /**
@@ -132,7 +132,7 @@ public final class DisasterRecovery {
 
   private Loss getLoss() {
     return new Loss(
-        local.metadata().getGeneration(),
+        local.metadata().getEpoch().term(),
         local.log().getLastPosition(),
         candidate.findCertainIndex());
   }

@@ -251,8 +251,8 @@ public final class FeedHistory {
   }
 
   /**
-   * A recovery may have discarded the entries of an earlier generation. Only a replica that is in
-   * sync knows the present one.
+   * A recovery may have discarded the entries of an earlier epoch. Only a replica that is in sync
+   * knows the present one.
    */
   private void attachLastCopies() {
     // A peer also reports the indexes of a detached file that it turns out to be unable to read.
@@ -267,7 +267,7 @@ public final class FeedHistory {
       attachingIndexes = indexes;
       context.submitDiskRequest(
           new DiskRequest.AttachFeed(
-              indexes, local.metadata().getGeneration(), appliedState.get().getLostIndexes()));
+              indexes, local.metadata().getEpoch().term(), appliedState.get().getLostIndexes()));
     }
   }
 

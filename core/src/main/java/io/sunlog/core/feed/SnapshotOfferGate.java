@@ -122,8 +122,8 @@ public final class SnapshotOfferGate {
   }
 
   private void commitThroughTermEnd(LogPosition termEnd) {
-    // A recovery may have discarded committed entries of an earlier generation.
-    if (termEnd.term() >= local.metadata().getGeneration() && pendingSnapshot.isAfter(termEnd)) {
+    // A recovery may have discarded committed entries of an earlier epoch.
+    if (termEnd.term() >= local.metadata().getEpoch().term() && pendingSnapshot.isAfter(termEnd)) {
       commitCommonPrefix(termEnd);
     }
   }

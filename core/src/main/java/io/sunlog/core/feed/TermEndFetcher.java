@@ -48,7 +48,7 @@ final class TermEndFetcher {
   void advanceTime() {
     long maxTerm = local.metadata().getLastCommittedTerm() - 1;
     if (awaitedPeers != ReplicaSets.EMPTY
-        && maxTerm >= local.metadata().getGeneration()
+        && maxTerm >= local.metadata().getEpoch().term()
         && sinceRequest.restartIfElapsed(RETRY_INTERVAL_NANOS)) {
       requestTermEnds(
           context, local.peers(), peer -> ReplicaSets.contains(awaitedPeers, peer), maxTerm);
@@ -58,8 +58,8 @@ final class TermEndFetcher {
   void handleReply(int peer, Message.TermEndsReply reply) {
     awaitedPeers &= ~ReplicaSets.of(peer);
     for (LogPosition termEnd : reply.termEnds()) {
-      // A recovery may have discarded committed entries of an earlier generation.
-      if (termEnd.term() >= local.metadata().getGeneration()) {
+      // A recovery may have discarded committed entries of an earlier epoch.
+      if (termEnd.term() >= local.metadata().getEpoch().term()) {
         local.metadata().adoptTermEnd(termEnd);
       }
     }

@@ -88,10 +88,6 @@ public sealed interface Message {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);
     }
 
-    public long generation() {
-      return epoch.term();
-    }
-
     public Heartbeat withEpoch(Epoch newEpoch) {
       return new Heartbeat(
           newEpoch,

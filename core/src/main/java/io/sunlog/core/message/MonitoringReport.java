@@ -6,7 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a heartbeat that operators see. Safety does not depend on it.
+ * The part of a heartbeat that operators see. Safety does not depend on it, but an empty disk
+ * enters the epoch of a sender that has a {@code leader}.
  *
  * @param leader the leader that the sender is in contact with, or {@link Membership#NO_REPLICA}
  * @param termLease whether the sender holds a term lease

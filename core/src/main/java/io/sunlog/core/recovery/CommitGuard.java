@@ -65,7 +65,7 @@ public final class CommitGuard {
   /** Compares the committed entries with those of {@code sender}. */
   public void handleReply(int sender, Message.HeartbeatReply reply) {
     LogPosition start = reply.disk().nextTermStart();
-    if (start.index() > 0 && start.term() >= local.metadata().getGeneration()) {
+    if (start.index() > 0 && start.term() >= local.metadata().getEpoch().term()) {
       admitPosition(sender, start);
     }
     // The peer no longer knows where this log's last term ended, but its feed may.
@@ -100,7 +100,7 @@ public final class CommitGuard {
     for (LogPosition position : positions) {
       // Of two entries at one index, the cluster has lost the earlier term's.
       if (position.term() > log.getTerm(log.getCommitIndex())
-          && position.term() >= local.metadata().getGeneration()) {
+          && position.term() >= local.metadata().getEpoch().term()) {
         admitPosition(sender, position);
       }
     }

@@ -18,9 +18,9 @@ import java.util.List;
 /**
  * Decides which epoch this disk belongs to, and admits only that epoch's messages.
  *
- * <p>A disk enters an epoch for which it has voted. A disk without data also enters a later one that has a
- * leader, since an election quorum then belongs to it. An empty disk has no epoch until then, and
- * takes part only in elections by all replicas.
+ * <p>A disk enters an epoch for which it has voted. A disk without data also enters a later one
+ * that has a leader, since an election quorum then belongs to it. An empty disk has no epoch until
+ * then, and takes part only in elections by all replicas.
  */
 public final class EpochGuard {
   /** Covers a leader's step-down and the election after it. */
@@ -98,7 +98,8 @@ public final class EpochGuard {
     if (metadata.hasVotedForEpoch(epoch.id())
         || (!hasData()
             && (hasLeader || relation == Epoch.Relation.DESCENDANT)
-            && epoch.term() > Math.max(metadata.getEpoch().term(), local.log().getLastPosition().term()))) {
+            && epoch.term()
+                > Math.max(metadata.getEpoch().term(), local.log().getLastPosition().term()))) {
       enterEpoch(epoch);
       return true;
     }

@@ -392,7 +392,7 @@ public final class Recovery implements LogListener {
       repair = null;
     }
     if (rejoinEntry != null
-        && rejoinEntry.term() >= metadata.getGeneration()
+        && rejoinEntry.term() >= metadata.getEpoch().term()
         && local.log().contains(rejoinEntry)
         && local.disk().getDurableIndex() >= rejoinEntry.index()) {
       metadata.recordRejoin(rejoinEntry);

@@ -102,7 +102,7 @@ public final class RecoveryTakeover {
     }
   }
 
-  /** A replica that is flagged in this generation cannot rejoin by an entry of an earlier one. */
+  /** A replica that is flagged in this epoch cannot rejoin by an entry of an earlier one. */
   private int countReplicas(boolean flagged) {
     PeerTable peers = local.peers();
     return (local.metadata().isFlagged() == flagged ? 1 : 0)
@@ -111,7 +111,7 @@ public final class RecoveryTakeover {
                 peers.isConnected(
                     peer,
                     heartbeat ->
-                        heartbeat.generation() == term
+                        heartbeat.epoch().term() == term
                             && (heartbeat.voterState() == VoterState.REJOIN_REQUIRED) == flagged));
   }
 

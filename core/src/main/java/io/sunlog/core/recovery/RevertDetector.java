@@ -304,7 +304,7 @@ public final class RevertDetector implements LogListener {
   private PeerEvidence collectEvidence(int peer) {
     List<EntryDigest> digests = new ArrayList<>();
     LogEntry sentEntry = peers[peer].lastSentEntry;
-    if (sentEntry != null && sentEntry.getTerm() >= local.metadata().getGeneration()) {
+    if (sentEntry != null && sentEntry.getTerm() >= local.metadata().getEpoch().term()) {
       digests.add(
           EntryDigest.computeDigest(
               new LogPosition(sentEntry.getTerm(), sentEntry.getFirstIndex()), sentEntry));

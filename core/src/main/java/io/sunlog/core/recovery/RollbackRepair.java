@@ -61,7 +61,7 @@ final class RollbackRepair {
   /** Returns false if a rejoin or an election by all replicas lies between the two states. */
   boolean isApplicable() {
     Metadata metadata = local.metadata();
-    return metadata.getGeneration() == lostMetadata.getGeneration()
+    return metadata.getEpoch().equals(lostMetadata.getEpoch())
         && metadata.getUnanimousVoteTerm() == lostMetadata.getUnanimousVoteTerm()
         && local.disk().getDurableMark().rejoin().equals(getLostMark().rejoin());
   }

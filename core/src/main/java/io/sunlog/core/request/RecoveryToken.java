@@ -1,4 +1,6 @@
 package io.sunlog.core.request;
 
-/** Confirms one recovery, from {@code generation}, of the loss for which it was issued. */
-public record RecoveryToken(long generation, long randomBits) {}
+/**
+ * Confirms one recovery, from the epoch of {@code epochTerm}, of the loss for which it was issued.
+ */
+public record RecoveryToken(long epochTerm, long randomBits) {}

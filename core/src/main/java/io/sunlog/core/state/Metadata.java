@@ -172,11 +172,6 @@ public final class Metadata {
     term = Math.max(term, newTerm);
   }
 
-  /** Returns the term of the last known election by all replicas. */
-  public long getGeneration() {
-    return epoch.term();
-  }
-
   /** Returns the epoch to which this disk's log belongs, or {@link Epoch#NONE}. */
   public Epoch getEpoch() {
     return epoch;

@@ -101,13 +101,13 @@ final class RequestCodec {
   }
 
   static void writeToken(RecoveryToken token, WireWriter writer) {
-    writer.writeVarLong(token.generation());
+    writer.writeVarLong(token.epochTerm());
     writer.writeFixedLong(token.randomBits());
   }
 
   static RecoveryToken readToken(WireReader reader) {
     return new RecoveryToken(
-        reader.readVarLong("token.generation"), reader.readFixedLong("token.randomBits"));
+        reader.readVarLong("token.epochTerm"), reader.readFixedLong("token.randomBits"));
   }
 
   static void writeClientId(ClientId clientId, WireWriter writer) {

@@ -78,7 +78,7 @@ public final class DirectoryInspector implements Closeable {
   private final long idleLogTimeMillis;
 
   /** No recovery has discarded a record of this term or a later one. */
-  private final long generation;
+  private final long epochTerm;
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
 
@@ -125,7 +125,7 @@ public final class DirectoryInspector implements Closeable {
     int otherDamageCount = damage.size();
     IndexRange feed = verifyFeed(snapshot.index());
     snapshotPosition = snapshot;
-    generation = metadata == null ? Long.MAX_VALUE : metadata.getGeneration();
+    epochTerm = metadata == null ? Long.MAX_VALUE : metadata.getEpoch().term();
     damage.addAll(inspectDetachedFeed(IndexSet.EMPTY));
     // No entry precedes a restored snapshot, which has term 0.
     if (damage.size() == otherDamageCount && snapshot.term() > 0) {
@@ -365,7 +365,7 @@ public final class DirectoryInspector implements Closeable {
         for (IndexSet.Range gap : partGaps.ranges().reversed()) {
           DetachedFeed.attachGap(
               gap,
-              generation,
+              epochTerm,
               lostIndexes,
               (range, minTerm) -> attachRange(file, part, range, minTerm),
               this::readSuccessor);

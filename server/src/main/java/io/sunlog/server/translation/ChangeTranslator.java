@@ -129,7 +129,7 @@ public final class ChangeTranslator {
 
   private String formatToken(RecoveryToken token) {
     ByteBuffer buffer = ByteBuffer.allocate(TOKEN_FIELD_BYTES + Integer.BYTES);
-    buffer.putLong(token.generation()).putLong(token.randomBits());
+    buffer.putLong(token.epochTerm()).putLong(token.randomBits());
     buffer.putInt(computeChecksum(buffer.array()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(buffer.array());
   }

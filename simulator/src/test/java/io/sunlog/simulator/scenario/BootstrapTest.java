@@ -1,9 +1,11 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.time.Duration;
@@ -12,21 +14,29 @@ import org.junit.jupiter.api.Test;
 
 class BootstrapTest extends Scenario {
   @Test
-  void firstLeaderThatOnlyReplicationQuorumAcknowledgesStepsDown() {
+  void firstLeaderThatOnlyReplicationQuorumAcknowledgesHandsOff() {
+    assertFirstLeaderIsReplaced(2, HANDOFF_STARTED);
+  }
+
+  @Test
+  void firstLeaderWithoutAnElectionQuorumStepsDown() {
+    assertFirstLeaderIsReplaced(5, LEADER_STEPPED_DOWN);
+  }
+
+  private void assertFirstLeaderIsReplaced(int heardFollowerCount, ProtocolEvent expectedEvent) {
     startProcesses();
     int firstLeader = awaitElection();
     int[] followers = getReplicasExcept(firstLeader);
-    int replicationQuorum = cluster.getStatus(firstLeader).quorums().replicationQuorum();
 
-    // All followers receive the first entry, but the leader hears from only w - 1 of them.
+    // All followers receive the first entry, but the leader hears from only some of them.
     Arrays.stream(followers)
-        .skip(replicationQuorum - 1)
+        .skip(heardFollowerCount)
         .forEach(follower -> network.cutOneWay(follower, firstLeader));
     cluster.runFor(ofSeconds(2));
     assertThat(cluster.getStatus(firstLeader).commitIndex()).isPositive();
     cluster.runFor(ofSeconds(2));
 
-    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(firstLeader);
+    assertThat(getReporters(expectedEvent)).containsExactly(firstLeader);
     // Exactly N - f others remain, and the first leader keeps running.
     getReplica(followers[0]).killProcess();
     int successor = awaitElection();
