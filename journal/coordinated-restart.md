@@ -36,7 +36,8 @@ would have needed both versions of each.
 | WRONG-3 | Not through an old leader. A recovery now has a random epoch, whatever the directories' release |
 | LOSS-38 | Yes: a directory can end in a snapshot that was installed without a digest |
 
-The first guess was that LOSS-38 ends with protocol 2. Its test, with only the offers' digests removed, says otherwise.
+The first guess was that LOSS-38 ends with protocol 2. But the old expected failure needs only snapshots without a digest,
+and those stay on disk.
 A peer whose log ends in such a snapshot now reports the digest as unknown. A restarted leader that has an uncommitted entry of its own
 at that position treats it as different, and rejoins. A leader that was not reverted pays that too, so offers keep their digests.
 Two earlier attempts are in [LOSS-38](loss-38-installed-snapshot-has-no-digest.md).
@@ -44,8 +45,14 @@ Two earlier attempts are in [LOSS-38](loss-38-installed-snapshot-has-no-digest.m
 That rule needs the leader's record that it wrote its last entries, which 30b2e9ac keeps and e15b2a44 does not. A log that e15b2a44 itself forked
 just before its stop is therefore not recognised, as it was not by that release's own restart ([WRONG-14](wrong-14-reverted-machine.md)).
 
+## Old programs
+
+The Java client of 30b2e9ac read the inventory and the whole feed on all three transports, and its checkout, arena and compiled counters examples ran unchanged.
+Its `sunlog log` did not: its printer fails on any unknown field, and each new log has a `policy` entry with one.
+
 ## The pause
 
 `tools/upgrade/check_restart.py` ran from 30b2e9ac with 18 writers, on three cores of a busy machine. With 3 replicas the longest gap was 8.1 s: 1.4 s for the stop,
 and the rest mostly for the JVMs, which started without a class archive while they trained one. With the archive created in advance it was 4.5 s,
-so the procedure has that step. No run lost or repeated an order.
+so the procedure has that step. With 9 replicas on the same three cores, at a load average of 85 on 32 cores, it was 18.9 s, which misses the
+target of 10 s. No run lost or repeated an order.
