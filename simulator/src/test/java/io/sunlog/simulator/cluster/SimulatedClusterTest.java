@@ -47,8 +47,10 @@ class SimulatedClusterTest {
     cluster.runFor(Duration.ofMillis(400));
     assertThat(cluster.findLeader()).isEqualTo(Membership.NO_REPLICA);
 
+    assertThat(move.isOk()).isTrue();
+
     rule.releaseMessages();
-    assertThat(cluster.awaitCall(move).isOk()).isTrue();
+    cluster.runFor(Duration.ofMillis(50));
     assertThat(cluster.findLeader()).isEqualTo(target);
   }
 }
