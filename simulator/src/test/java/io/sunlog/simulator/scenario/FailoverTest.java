@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.AppendRejected;
 import io.sunlog.core.message.Message.VoteRequest;
-import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -95,7 +94,7 @@ class FailoverTest extends Scenario {
   @Test
   void writesResumeAfterHandoffToStoppedTarget() {
     startCluster();
-    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    controller.setLeader(FRANKFURT_1);
     cluster.awaitEvent(HANDOFF_STARTED);
     getReplica(FRANKFURT_1).losePower();
 

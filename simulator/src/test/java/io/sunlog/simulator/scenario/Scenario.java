@@ -143,7 +143,7 @@ abstract class Scenario {
 
   /** Moves the leader through {@code gateway}, and waits until {@code target} leads. */
   void awaitMove(int gateway, int target) {
-    awaitOk(cluster.submitRequest(gateway, new MoveLeader(target)));
+    awaitOk(cluster.submitRequest(gateway, prepareChange(gateway, new MoveLeader(target))));
     cluster.awaitCondition("replica " + target + " to lead", () -> cluster.findLeader() == target);
   }
 
