@@ -1,4 +1,4 @@
-# OTHER-61: jitter slows log time again after a short partition (open)
+# OTHER-61: jitter slows log time again after a short partition
 
 **Found by.** An independent tester of the settings fixes (a model). It is the rest of OTHER-56, and e15b2a44 does not have it.
 
@@ -10,3 +10,7 @@
 Keeping the estimate from before the outage needs a rule for where an outage starts and ends, because queued heartbeats lower the lead in small steps. That changes the clock that keeps holds from ending early, with no time left for an independent test.
 
 **Test.** `LogTimeTest.jitterAfterShortPartitionsDelaysExpiryByABoundedTime` is expected to fail. The script is `upgrade/outage_disables_jitter_estimate.py`.
+
+## Fix
+
+`JitterEstimator` is gone. With [round-trip bounds](round-trip-clock-bounds.md) no delay slows log time, and the test passes.

@@ -145,3 +145,22 @@ Six planted bugs survived after the fixes, and one exhausted its test's heap. No
 At 57f1771a, 514 of 523 were caught. Neither the scenarios nor the seeds caught these: `lost-own-entries-ignored`, `catch-up-hides-better-leader`, `remaining-time-from-own-log-time`, `catch-up-slower-than-log`, `catch-up-source-kept`, `start-forgets-size-retention`, `converted-prefix-is-gap`, `stall-restarts-candidate-wait`.
 Their tests no longer depend on those rules; why was not traced. The run at ec9c69fd hid this, because an expected failure that had begun to pass counted as a catch.
 `retained-index-not-saved` survived too, because a second call saves that index. It now removes both.
+
+## Why the eight survived
+
+A later rule masked each in its test. Five rules still matter in a nearby case, which is now tested.
+
+| Bug | What masked it | Outcome |
+|---|---|---|
+| `lost-own-entries-ignored` | The successor's append also stops a reverted leader | Tested with the successor cut off. The bug then applies a forked entry |
+| `remaining-time-from-own-log-time` | The leader's bound covers an isolated peer | Tested with a connected successor |
+| `catch-up-slower-than-log` | A growing lag replaces the source | Tested with every path congested |
+| `catch-up-source-kept` | The same | Tested on an idle log |
+| `converted-prefix-is-gap` | The scenario's directories still had their retention index | Tested on one directory without it |
+| `catch-up-hides-better-leader` | The step-down for a late commit, after 2 s instead of 3 s | Rule deleted |
+| `stall-restarts-candidate-wait` | `VoterStalls` keeps a stalled voter among the `e` | Rule deleted, with `ElectableTime` |
+| `start-forgets-size-retention` | Not traced | Its code went with the retention index in the log |
+
+`catch-up-hides-better-leader` differs from the later rule only if the election needs the leader's own vote. With two replicas dead and a leader that hears only three lagging followers, the rule made it step down, and nobody was elected in 10 s. No seven replicas are connected there.
+
+`stall-restarts-candidate-wait` was compared on 96 patterns: two dead replicas, and a needed voter that stalls or is cut off for 0.55 to 3.2 s after each 8 to 700 ms. The time to the election was equal in 94, and differed by 1 and 2 ms in the others.

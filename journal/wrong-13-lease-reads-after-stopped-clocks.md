@@ -36,3 +36,15 @@ In both, a caller, its gateway and one peer are cut off from the other seven rep
 In run B, a hypervisor stops all three with all their clocks at t. The seven wait out the lease, elect a leader and sell the seat. The three resume, and the caller reads.
 Each of the three has the same state, clock readings and messages in A and B, so the read gets the same answer. In B it is stale.
 Only two rules avoid that. The read can wait for a third replica in A too, which is `leases: false`. Or the seven can wait for the two in B, which breaks the promise that writes resume with any seven.
+
+## Stops that do not overlap
+
+Let the caller be idle after it gets its token. Its clock stops for a time P, while the gateway runs and renews its lease. Then the caller runs, and the gateway and its peer stop for P, in which the seven sell the seat.
+At the read, each of the three clocks has advanced by P since the token. That equals a run of length P without any stop, in which the gateway was cut off at the last instant, and must answer. `CallerTime.isBehind` already refuses the runs in which the two stops differ by more than its allowance.
+A fresher token needs a round trip to the gateway, and only shortens the interval. So no part is left to fix.
+
+## Safe behaviour
+
+The expected failure became two tests of `StoppedCallerClockTest`. In `leasesGiveNoStaleReadIfOneReplicasClockRuns`, the caller and either replica stop.
+In `threeStoppedClocksAffectNoWriteAndNoReadAfterTheLease`, all three stop: a second order for the seat fails, and after 1 s no read is answered.
+The [guarantees](../docs/guarantees.md#clock-assumptions) state the assumption.

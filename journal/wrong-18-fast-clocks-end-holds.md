@@ -52,3 +52,22 @@ The new rule also covers the gradual gain that caught `one-peer-confirms-log-tim
 On Linux it also has the rate of the boot clock, which the heartbeats already carry.
 
 **What remains** is the run in which all clocks are fast, which has no fix, and a majority that is over 10% fast or jumps. The latter equals a minority whose clocks are that slow, or stop. Any limit on their effect leaves such a rate, and without a limit one stopped clock keeps every hold for ever.
+
+## Why the rest is impossible
+
+Take any run, multiply every clock's rate by k, and divide every delay of a message or a disk by k. Each replica sees the same events at the same readings, so it expires the hold at the same reading.
+Both runs are in the fault model, which bounds no delay.
+
+| Case | The run that looks the same | What that run requires |
+|---|---|---|
+| All clocks are k times too fast | All clocks are correct | Expiry at a reading of about `ttl_s`. Any margin fails for a larger k |
+| The only correct peer is cut off | That peer is dead | Expiry with any 7 replicas |
+| All clocks but a minority's are k times too fast | The minority's run at 1/k, and stop as k grows | Expiry although two replicas' clocks are stopped |
+
+The third case leaves only the choice of the limit: tolerating k lets one slow clock lengthen every hold by k ([OTHER-57](other-57-slow-peer-lengthens-holds.md)). It stays at 10%.
+
+**What could be fixed.** One distant correct clock did not suffice at exactly 10%: a hold of 150 s ended 0.69 s early. And a fast leader kept its gain for a window of 400 ms, which its successor inherited.
+[Round-trip bounds](round-trip-clock-bounds.md) fix the first, and discard at each reply. `successorDoesNotInheritTheGainOfFastClocks` now also runs at 40%.
+
+**Safe behaviour.** The expected failure became `LogTimeTest.equallyFastClocksOnAllReplicasShortenHoldOnlyByTheirRate`. The hold lasts `ttl_s` on the fast clocks, its seat is sold once, and its own purchase is rejected.
+The [guarantees](../docs/guarantees.md#clock-assumptions) state the assumption.

@@ -1,4 +1,4 @@
-# WRONG-65: a stalling link hides the only correct clock (open)
+# WRONG-65: a stalling link hides the only correct clock
 
 **Found by.** The developer of the fix of [OTHER-56](other-56-jitter-slows-log-time.md) (a model), in the simulator. It was not tried on real processes.
 
@@ -10,3 +10,8 @@
 Rises beyond the measured jitter remain. Following every rise would let one stopped clock stop all expiry.
 
 **Test.** `LogTimeTest.onePeersCorrectClockKeepsHoldDespiteStallsOfItsLink` is expected to fail. It also failed before that fix.
+
+## Fix
+
+[Round-trip bounds](round-trip-clock-bounds.md) replaced the baseline and the jitter estimate. A delay now widens the bounds and leaves the comparison intact, and the test passes.
+A peer that never answers cannot be told from a dead one, which belongs to [WRONG-18](wrong-18-fast-clocks-end-holds.md).

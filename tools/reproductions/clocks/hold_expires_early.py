@@ -16,7 +16,7 @@ FAULTS = {"all replicas, monotonic clocks +80 ms": (["tokyo-1", "tokyo-2", "seou
 
 def measure_holds():
     early_faults = {}
-    with Cluster(topology=THREE_REPLICAS) as cluster:
+    with Cluster(settings=["leader=tokyo-1"], topology=THREE_REPLICAS) as cluster:
         cluster.move_leader("tokyo-1")
         writer = Writer(cluster, "tokyo-1")
         writer.create_event()

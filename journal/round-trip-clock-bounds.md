@@ -1,0 +1,59 @@
+# Comparing clocks by round trips
+
+**Problem.** `LogClock` compared its clock with the send times of its peers' heartbeats. One direction cannot separate a gain from a delay, so it guessed with windows, baselines and a jitter estimate. Each guess had its bug:
+
+- [WRONG-65](wrong-65-stalled-link-hides-fast-clocks.md) took a gain for a delay, and [OTHER-56](other-56-jitter-slows-log-time.md) and [OTHER-61](other-61-outage-disables-jitter-estimate.md) a delay for a gain.
+- A review (a model) noticed that `discardLead` did not lower `confirmedNanos`. After 450 ms of jitter and an election, the confirmed time was 327 ms ahead of the log time, and the leader appended expiry commands early.
+  Four versions of the test passed first. A handoff keeps the term and discards nothing, and the inventory ignores an expiry whose entry is before the deadline. A state machine that trusts `getDueCommands` would have acted on it, and the same value is stored for offline backups. The test is `LogTimeTest.electionAfterJitterMakesNoCommandDueEarly`.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Trust the leader's clock alone, or the median | Withdraws the tolerance of fast clocks |
+| Keep the jitter estimate from before an outage | One more guess, and no fix of WRONG-65 |
+| Each peer reports the lowest "entry's time plus its age on my clock" | Never early, also through failovers. But a fast leader or one outage makes it lag for good, and a cap on the lag loses the promise. It still needs a rule for discards |
+| The rule below with a fixed margin | Needs about 500 ms for every cluster, and a delay that falls hides a gain |
+| Bound the offset from both sides | Chosen |
+
+## The rule
+
+A heartbeat leaves at `s`, the peer replies at `c` on its own clock, and the reply arrives at `r`. The offset is then from `s - c` to `r - c`, whatever the delays. That costs one field in the reply.
+
+- **Discard what is proven:** the excess of a lower bound over the lowest earlier upper bound. With correct clocks there is none, so log time loses nothing, and lateness does not add up.
+- **Wait for what is not:** the present upper bound less the lowest lower bound at any entry. Between replies, the bounds widen by 12.5% of the elapsed time. This is the most that the clock can have gained on that peer since a hold began.
+- **Limit one peer's effect.** A gain faster than 12.5% restarts that peer's comparison, as a stopped clock would otherwise stop all expiry. The wait is at most 1 s. The median of the peers covers faster gains, as before.
+
+`JitterEstimator`, the windows and the discard at an election are gone. The package is no shorter.
+
+## Numbers
+
+The lateness of a hold of 150 s on `paired.yaml`, in simulated ms until its expiry is applied. 150 ms of it are log time's 0.1%. The busy log has an entry every 50 ms.
+
+| Fault | 30b2e9ac, idle log | Now, idle | Now, busy |
+|---|---|---|---|
+| None | 487 | 442 | 562 |
+| 0 to 200 ms of jitter on one peer's link, each way | 487 | 442 | 742 |
+| The same, and a cut of 1 s every 25 s | 598 | 623 | 803 |
+| 0 to 150 ms on the links from all peers | 549 | 523 | 583 |
+| All clocks but one are 8% fast | 208 | 352 | 352 |
+| The same, and that peer's link stalls for 700 ms | **-10,392** | 352 | 412 |
+| All clocks but one are 10% fast | **-692** | 352 | 352 |
+
+So the price is a constant of up to about 300 ms under jitter. On real processes, one run each: OTHER-56's hold of 120 s ended 0.48 s late (0.38 s before), and OTHER-61's of 60 s 0.43 s late (0.8 s before). WRONG-65 has run only in the simulator.
+
+## What failed
+
+- Adding the former margin of 100 ms to the wait broke three tests' bounds on lateness. It now applies only to the median's confirmation.
+- `fastOscillatorDoesNotShortenHold` still missed its 495 ms, with 507. The leader now looks for due commands every 50 ms instead of 100.
+- At first every reply lowered the floor, and OTHER-61's script failed with 0.69 s against its 0.55. A delay without an entry endangers no hold, so only entries lower it now. With writes during the cuts, that hold would still end about 0.7 s late: the leader does not know which entry a due command stems from.
+- `hold_expires_early.py` once failed in its set-up because the leader changed, on an overloaded machine. It had not pinned the leader, and now does.
+
+## What remains
+
+A successor starts from its predecessor's log time, with that one's unproven gain. Its own wait is at least its round trip to the predecessor, which covers that gain if its clock is correct. If each of several leaders becomes fast only while it leads, each adds up to a round trip.
+A peer counts from 1 s after its first reply. [WRONG-18](wrong-18-fast-clocks-end-holds.md) and [OTHER-57](other-57-slow-peer-lengthens-holds.md) have the cases that no design can end.
+
+**Tests.** `LogClockTest` checks both properties under random delays and rates. The planted bugs are `jitter-counts-as-drift`, `unproven-gain-confirmed`, `entry-keeps-clock-floor` and `stopped-peer-slows-log-time`.
