@@ -1,5 +1,6 @@
 package io.sunlog.core.log;
 
+import io.sunlog.core.support.Wire;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  * @param ancestorIds the parent's id first. An ancestor beyond {@link #MAX_ANCESTOR_COUNT} counts
  *     as unrelated
  */
-public record Epoch(long id, long term, List<Long> ancestorIds) {
+public record Epoch(@Wire.Fixed long id, long term, @Wire.Fixed List<Long> ancestorIds) {
   /** The epoch of a disk that has not joined one. */
   public static final Epoch NONE = new Epoch(0, 0, List.of());
 

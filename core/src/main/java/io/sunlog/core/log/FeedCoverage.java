@@ -1,5 +1,7 @@
 package io.sunlog.core.log;
 
+import io.sunlog.core.support.Wire;
+
 /**
  * The indexes in one replica's change feed. Each index from {@code retentionIndex} through {@code
  * lastIndex} is stored, absent or in a gap.
@@ -13,7 +15,11 @@ package io.sunlog.core.log;
  *     lost every copy
  */
 public record FeedCoverage(
-    long retentionIndex, long expiryIndex, long lastIndex, IndexSet stored, IndexSet absent) {
+    @Wire.Range(min = 1) long retentionIndex,
+    @Wire.Range(min = 1) long expiryIndex,
+    @Wire.Range long lastIndex,
+    IndexSet stored,
+    IndexSet absent) {
   public static final FeedCoverage EMPTY =
       new FeedCoverage(1, 1, 0, IndexSet.EMPTY, IndexSet.EMPTY);
 

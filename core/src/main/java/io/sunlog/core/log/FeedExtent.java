@@ -1,5 +1,7 @@
 package io.sunlog.core.log;
 
+import io.sunlog.core.support.Wire;
+
 /**
  * Consecutive records in one feed segment of a source. The receiver stores them as one segment.
  *
@@ -9,7 +11,7 @@ package io.sunlog.core.log;
  */
 public record FeedExtent(
     IndexSet.Range indexes,
-    long createdMillis,
-    long segmentIndex,
-    long startOffset,
-    long sizeBytes) {}
+    @Wire.Signed long createdMillis,
+    @Wire.Range(min = 1) long segmentIndex,
+    @Wire.Range long startOffset,
+    @Wire.Range(min = 1) long sizeBytes) {}

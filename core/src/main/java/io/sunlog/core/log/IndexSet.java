@@ -1,5 +1,6 @@
 package io.sunlog.core.log;
 
+import io.sunlog.core.support.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +15,7 @@ public record IndexSet(List<Range> ranges) {
   public static final IndexSet EMPTY = new IndexSet(List.of());
 
   /** The indexes from {@code first} through {@code last}; at least one. */
-  public record Range(long first, long last) {
+  public record Range(@Wire.Range(min = 1) long first, @Wire.Range(min = 1) long last) {
     public Range {
       if (first < 1 || last < first || last == Long.MAX_VALUE) {
         throw new IllegalArgumentException("invalid index range " + first + " to " + last);

@@ -2,6 +2,7 @@ package io.sunlog.core.message;
 
 import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Wire;
 
 /**
  * A possible leader. The more up-to-date log is better; of equal ones that nearer to the last
@@ -10,7 +11,10 @@ import io.sunlog.core.quorum.Membership;
  * @param leaderDistanceMillis the round trip to the last leader, as {@code replica} itself reports
  *     it
  */
-public record Candidacy(int replica, LogPosition lastPosition, int leaderDistanceMillis) {
+public record Candidacy(
+    @Wire.Range(max = Membership.MAX_REPLICA_COUNT) int replica,
+    LogPosition lastPosition,
+    int leaderDistanceMillis) {
   /** The distance of a replica that has had no leader since its start. */
   public static final int UNKNOWN_DISTANCE = Integer.MAX_VALUE;
 

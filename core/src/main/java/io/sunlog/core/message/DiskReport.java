@@ -1,6 +1,7 @@
 package io.sunlog.core.message;
 
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.support.Wire;
 
 /**
  * The part of a heartbeat's reply that can show the requester a rollback of its own state.
@@ -22,7 +23,7 @@ import io.sunlog.core.log.LogPosition;
 public record DiskReport(
     DiskMark knownMark,
     boolean markOfSameStart,
-    long latestSentNanos,
+    @Wire.Fixed long latestSentNanos,
     boolean refused,
     LogPosition lastPosition,
     LogPosition durablePosition,

@@ -1,6 +1,7 @@
 package io.sunlog.core.message;
 
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Wire;
 
 /**
  * A replica's part in a fast election, as its heartbeats report it.
@@ -9,7 +10,7 @@ import io.sunlog.core.quorum.Membership;
  *     Membership#NO_REPLICA}
  * @param fastTerm whether a fast ballot began the sender's term
  */
-public record ElectionState(int suspect, boolean fastTerm) {
+public record ElectionState(@Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm) {
   public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false);
 
   public boolean hasSuspect() {

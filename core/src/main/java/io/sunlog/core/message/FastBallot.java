@@ -1,6 +1,7 @@
 package io.sunlog.core.message;
 
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.support.Wire;
 import java.util.List;
 
 /**
@@ -10,4 +11,8 @@ import java.util.List;
  * @param bootIds every replica's boot id, so that no vote counts after its replica is known to have
  *     restarted, possibly with an earlier term on its disk
  */
-public record FastBallot(long term, int candidate, LogPosition lastPosition, List<Long> bootIds) {}
+public record FastBallot(
+    long term,
+    @Wire.ReplicaIndex int candidate,
+    LogPosition lastPosition,
+    @Wire.PerReplica @Wire.Fixed List<Long> bootIds) {}

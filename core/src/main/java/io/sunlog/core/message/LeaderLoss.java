@@ -1,6 +1,7 @@
 package io.sunlog.core.message;
 
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Wire;
 
 /**
  * Why the cluster needs, or needed, an election.
@@ -8,7 +9,8 @@ import io.sunlog.core.quorum.Membership;
  * @param leader the last leader, or {@link Membership#NO_REPLICA} if none is known
  * @param silenceMillis the time since its last message; 0 if no leader is known
  */
-public record LeaderLoss(int leader, Cause cause, long silenceMillis) {
+public record LeaderLoss(
+    @Wire.ReplicaIndex(optional = true) int leader, Cause cause, long silenceMillis) {
   public static final LeaderLoss STARTUP = new LeaderLoss(Membership.NO_REPLICA, Cause.STARTUP, 0);
 
   /** What a replica observed in the first second without the leader's messages. */

@@ -5,6 +5,7 @@ import io.sunlog.core.log.CommandBatch;
 import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.FeedExtent;
+import io.sunlog.core.log.Grant;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
@@ -12,8 +13,11 @@ import io.sunlog.core.log.SnapshotDescriptor;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request;
 import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.support.Wire;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.List;
@@ -43,7 +47,10 @@ public sealed interface Message {
   sealed interface FeedMessage extends Message {}
 
   /** A feed message that the receiver's storage answers. */
-  sealed interface FeedRequest extends FeedMessage {}
+  sealed interface FeedRequest extends FeedMessage {
+    /** The most bytes that one request asks for. */
+    int MAX_BYTES = 8 << 20;
+  }
 
   /**
    * Every replica's periodic report to every other.
@@ -64,7 +71,7 @@ public sealed interface Message {
   record Heartbeat(
       Epoch epoch,
       long term,
-      long sentNanos,
+      @Wire.Fixed long sentNanos,
       VoterState voterState,
       DiskMark mark,
       LogPosition lastPosition,
@@ -77,9 +84,9 @@ public sealed interface Message {
       int leaderDistanceMillis,
       Candidacy bestPeer,
       ElectionState election,
-      int[] roundTripMicros,
-      int[] jitterMillis,
-      int syncMicros,
+      @Wire.PerReplica @Wire.Range(min = Observation.UNREACHABLE) int[] roundTripMicros,
+      @Wire.PerReplica int[] jitterMillis,
+      @Wire.Signed int syncMicros,
       GatewayLoad load,
       MonitoringReport monitoring,
       FeedCoverage feed)
@@ -127,17 +134,17 @@ public sealed interface Message {
    *     the requester does not reach, or 0
    */
   record HeartbeatReply(
-      long requesterBootId,
-      long sentNanos,
-      long replierNanos,
+      @Wire.Fixed long requesterBootId,
+      @Wire.Fixed long sentNanos,
+      @Wire.Fixed long replierNanos,
       long logTimeMillis,
       long heapBytes,
       VersionReport versions,
       DiskReport disk,
       long term,
-      long withholdingNanos,
-      long leaseNanos,
-      long[] renewedGrants,
+      @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long withholdingNanos,
+      @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long leaseNanos,
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] renewedGrants,
       long unreachableLogTimeMillis)
       implements Message {
     public DiskMark knownMark() {
@@ -153,11 +160,15 @@ public sealed interface Message {
    * @param recovery whether an operator has accepted the loss of data
    */
   record VoteRequest(
-      long term, boolean preVote, LogPosition lastPosition, List<Long> bootIds, boolean recovery)
+      long term,
+      boolean preVote,
+      LogPosition lastPosition,
+      @Wire.PerReplica(optional = true) @Wire.Fixed List<Long> bootIds,
+      boolean recovery)
       implements Message {}
 
   /** Grants a vote. A refusal is not sent. */
-  record VoteReply(long term, boolean preVote, long candidateBootId, DiskMark mark)
+  record VoteReply(long term, boolean preVote, @Wire.Fixed long candidateBootId, DiskMark mark)
       implements Message {}
 
   /** Announces a durable vote in a fast election to all replicas. */
@@ -229,7 +240,8 @@ public sealed interface Message {
    * The {@link Append#toRetransmission} of an append that {@code leader} asked the sender to pass
    * on.
    */
-  record RelayedAppend(int leader, long leaderBootId, Append append) implements Message {}
+  record RelayedAppend(@Wire.ReplicaIndex int leader, @Wire.Fixed long leaderBootId, Append append)
+      implements Message {}
 
   /**
    * Acknowledges entries.
@@ -244,7 +256,7 @@ public sealed interface Message {
       long durableIndex,
       boolean voter,
       DiskMark mark,
-      List<Long> bootIds)
+      @Wire.PerReplica @Wire.Fixed List<Long> bootIds)
       implements Message {}
 
   /**
@@ -276,7 +288,7 @@ public sealed interface Message {
       implements LogTailMessage {}
 
   /** Names the set of the peers whose entries still arrive, while their replies are delayed. */
-  record TransferReport(int senders) implements LogTailMessage {}
+  record TransferReport(@Wire.ReplicaSet int senders) implements LogTailMessage {}
 
   /**
    * Reports that the log lacks the entry before an append.
@@ -292,16 +304,25 @@ public sealed interface Message {
   sealed interface LinkProbeMessage extends Message {}
 
   /** Asks for a {@link LinkProbePadding} of {@code sizeBytes} to the set {@code recipients}. */
-  record LinkProbeRequest(long probeId, int recipients, int sizeBytes)
+  record LinkProbeRequest(
+      @Wire.Fixed long probeId,
+      @Wire.ReplicaSet int recipients,
+      @Wire.Range(max = LinkProbePadding.MAX_BYTES) int sizeBytes)
       implements LinkProbeMessage {}
 
   /** Asks for a {@link LinkProbeReceipt}. Only the size of {@code data} counts. */
-  record LinkProbePadding(long probeId, int leader, byte[] data) implements LinkProbeMessage {
+  record LinkProbePadding(
+      @Wire.Fixed long probeId,
+      @Wire.ReplicaIndex int leader,
+      @Wire.Size(max = LinkProbePadding.MAX_BYTES) byte[] data)
+      implements LinkProbeMessage {
     public static final int MAX_BYTES = 2 << 20;
   }
 
   /** The padding's sender passes this on to {@code leader}, which may not reach the recipient. */
-  record LinkProbeReceipt(long probeId, int leader, int recipient) implements LinkProbeMessage {}
+  record LinkProbeReceipt(
+      @Wire.Fixed long probeId, @Wire.ReplicaIndex int leader, @Wire.ReplicaIndex int recipient)
+      implements LinkProbeMessage {}
 
   /** Tells a follower that it has failed a probe which another has passed, and should not lead. */
   record LinkProbeFailure() implements LinkProbeMessage {}
@@ -317,7 +338,12 @@ public sealed interface Message {
    *
    * @param forLeader whether a replica that does not lead should forward the probe to the leader
    */
-  record ReadProbe(int gateway, long gatewayBootId, long round, boolean forLeader, int hopCount)
+  record ReadProbe(
+      @Wire.ReplicaIndex int gateway,
+      @Wire.Fixed long gatewayBootId,
+      long round,
+      boolean forLeader,
+      int hopCount)
       implements ReadMessage {}
 
   /**
@@ -329,10 +355,10 @@ public sealed interface Message {
    * @param termLease whether the sender holds a lease on {@code term}
    */
   record ProbeReply(
-      long gatewayBootId,
+      @Wire.Fixed long gatewayBootId,
       long round,
       long term,
-      long leaderCommitIndex,
+      @Wire.Range(min = ProbeReply.NOT_LEADER, max = Long.MAX_VALUE) long leaderCommitIndex,
       LogPosition lastPosition,
       int readQuorum,
       boolean termLease)
@@ -341,33 +367,41 @@ public sealed interface Message {
   }
 
   /** Asks which of the holder's grants of {@code term} the receiver can confirm. */
-  record GrantProbe(long round, long term, long[] grants) implements ReadMessage {}
+  record GrantProbe(long round, long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements ReadMessage {}
 
   /** Names the probed grants whose leases were valid at an instant after the round began. */
-  record GrantConfirmation(long holderBootId, long round, long[] grants) implements ReadMessage {}
+  record GrantConfirmation(
+      @Wire.Fixed long holderBootId,
+      long round,
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements ReadMessage {}
 
   /**
    * Asks a holder for {@link RegionalReply} messages. The sender has confirmed {@code grant} since
    * the {@code queries} arrived.
    */
-  record RegionalRead(long requestId, LogPosition grant, List<byte[]> queries)
+  record RegionalRead(long requestId, LogPosition grant, @Wire.Size(min = 1) List<byte[]> queries)
       implements ReadMessage {}
 
   /** Has one of {@code answers} for each of {@code offsets} in a {@link RegionalRead}'s queries. */
   record RegionalReply(
-      long gatewayBootId, long requestId, int[] offsets, List<Outcome.Answered> answers)
+      @Wire.Fixed long gatewayBootId, long requestId, int[] offsets, List<Outcome.Answered> answers)
       implements ReadMessage {}
 
   /** Asks a holder to release the grants of {@code term}. */
-  record ReleaseRequest(long term, long[] grants) implements Message {}
+  record ReleaseRequest(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements Message {}
 
   /** Promises that the sender never again answers a read under these grants of {@code term}. */
-  record Release(long term, long[] grants) implements Message {}
+  record Release(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements Message {}
 
   /** A whole request for the receiver to execute. */
   record ProxyRequest(long requestId, Request.Control request) implements Message {}
 
-  record ProxyReply(long requesterBootId, long requestId, Outcome outcome) implements Message {}
+  record ProxyReply(@Wire.Fixed long requesterBootId, long requestId, Outcome outcome)
+      implements Message {}
 
   /** A message about a batch that its gateway has passed to a proxy. */
   sealed interface ProxyBatchMessage extends Message {
@@ -380,18 +414,28 @@ public sealed interface Message {
    * @param maxIssueIndex the highest issue index of the client ids in {@code commands}
    * @param ageNanos the part of the request timeout that has passed at the sender
    */
-  record ProxyCommands(long batchId, CommandBatch commands, long maxIssueIndex, long ageNanos)
+  record ProxyCommands(
+      long batchId,
+      CommandBatch commands,
+      @Wire.Signed long maxIssueIndex,
+      @Wire.Signed long ageNanos)
       implements ProxyBatchMessage {}
 
-  record ProxyQueries(long batchId, List<Query> queries) implements ProxyBatchMessage {
+  record ProxyQueries(
+      long batchId, @Wire.Size(min = 1, max = CommandBatch.MAX_COMMAND_COUNT) List<Query> queries)
+      implements ProxyBatchMessage {
     /** {@code encoded} is null for a barrier. */
-    public record Query(byte @Nullable [] encoded, long scope) {}
+    public record Query(byte @Nullable [] encoded, @Wire.Fixed long scope) {}
   }
 
   /** The outcomes of some positions of a proxied batch. */
-  record ProxyResults(long requesterBootId, long batchId, List<Result> results)
+  record ProxyResults(
+      @Wire.Fixed long requesterBootId,
+      long batchId,
+      @Wire.Size(min = 1, max = CommandBatch.MAX_COMMAND_COUNT) List<Result> results)
       implements ProxyBatchMessage {
-    public record Result(int position, Outcome outcome) {}
+    public record Result(
+        @Wire.Range(max = CommandBatch.MAX_COMMAND_COUNT - 1) int position, Outcome outcome) {}
   }
 
   /**
@@ -400,7 +444,7 @@ public sealed interface Message {
    * @param result its outcome has the state machine's bytes from {@code offset}
    */
   record ProxyResultChunk(
-      long requesterBootId,
+      @Wire.Fixed long requesterBootId,
       long batchId,
       long transferId,
       int totalBytes,
@@ -428,7 +472,11 @@ public sealed interface Message {
    * @param initial whether the sender has fetched nothing yet, and so prefers a smaller snapshot
    */
   record LogChunkRequest(
-      long commitIndex, long fromIndex, long throughIndex, int maxBytes, boolean initial)
+      long commitIndex,
+      long fromIndex,
+      long throughIndex,
+      @Wire.Range(min = 1) int maxBytes,
+      boolean initial)
       implements Message {}
 
   /**
@@ -444,10 +492,12 @@ public sealed interface Message {
    * Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. {@code
    * lastEntryDigest} is null if the sender does not know it.
    */
-  record SnapshotOffer(long term, SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest)
+  record SnapshotOffer(
+      long term, SnapshotDescriptor snapshot, @Wire.Fixed @Nullable Long lastEntryDigest)
       implements Message {}
 
-  record SnapshotChunkRequest(SnapshotDescriptor snapshot, long offset, int maxBytes)
+  record SnapshotChunkRequest(
+      SnapshotDescriptor snapshot, long offset, @Wire.Range(min = 1) int maxBytes)
       implements Message {}
 
   /** Has empty {@code data} if the snapshot has been deleted. */
@@ -460,16 +510,25 @@ public sealed interface Message {
   record FeedExtentReply(IndexSet.Range gap, @Nullable FeedExtent extent) implements FeedMessage {}
 
   /** {@code offset} counts from the start of {@code extent}. */
-  record FeedChunkRequest(FeedExtent extent, long offset, int maxBytes) implements FeedRequest {}
+  record FeedChunkRequest(
+      FeedExtent extent,
+      @Wire.Range long offset,
+      @Wire.Range(min = 1, max = FeedRequest.MAX_BYTES) int maxBytes)
+      implements FeedRequest {}
 
   /** Has empty {@code data} if the segment has been deleted. */
-  record FeedChunk(FeedExtent extent, long offset, byte[] data) implements FeedMessage {}
+  record FeedChunk(FeedExtent extent, @Wire.Range long offset, byte[] data)
+      implements FeedMessage {}
 
   /** Asks for records on behalf of a client. */
-  record FeedReadRequest(long fromIndex, int maxCount, int maxBytes) implements FeedRequest {}
+  record FeedReadRequest(
+      @Wire.Range(min = 1) long fromIndex,
+      @Wire.Range(min = 1) int maxCount,
+      @Wire.Range(min = 1, max = FeedRequest.MAX_BYTES) int maxBytes)
+      implements FeedRequest {}
 
   /** Defers retention from {@code fromIndex} on, for a backup. */
-  record FeedPin(long fromIndex) implements FeedMessage {}
+  record FeedPin(@Wire.Range(min = 1) long fromIndex) implements FeedMessage {}
 
   /** Asks where the committed terms up to {@code maxTerm} end. */
   record TermEndsRequest(long maxTerm) implements FeedMessage {}
@@ -478,7 +537,8 @@ public sealed interface Message {
   record TermEndsReply(List<LogPosition> termEnds) implements FeedMessage {}
 
   /** Has no {@code records} if the sender does not store {@code fromIndex}. */
-  record FeedReadReply(long fromIndex, List<AppliedEntry> records) implements FeedMessage {}
+  record FeedReadReply(@Wire.Range(min = 1) long fromIndex, List<AppliedEntry> records)
+      implements FeedMessage {}
 
   /**
    * Answers a {@link FeedReadRequest} whose first record needs several messages.
@@ -488,14 +548,15 @@ public sealed interface Message {
   record FeedRecordHeader(
       LogPosition position,
       AppliedEntry.Disposition disposition,
-      int entryBytes,
-      int resultBytes,
-      long checksum)
+      @Wire.Range(min = 1, max = LogEntry.MAX_ENCODED_BYTES) int entryBytes,
+      @Wire.Range(max = Integer.MAX_VALUE - LogEntry.MAX_ENCODED_BYTES) int resultBytes,
+      @Wire.Signed long checksum)
       implements FeedMessage {}
 
   /** Asks for a part of the record {@code index}: of its encoded entry, followed by its result. */
-  record FeedResultRequest(long index, int offset) implements FeedRequest {}
+  record FeedResultRequest(@Wire.Range(min = 1) long index, int offset) implements FeedRequest {}
 
   /** Has empty {@code data} if the sender does not store {@code index}. */
-  record FeedResultChunk(long index, int offset, byte[] data) implements FeedMessage {}
+  record FeedResultChunk(@Wire.Range(min = 1) long index, int offset, byte[] data)
+      implements FeedMessage {}
 }

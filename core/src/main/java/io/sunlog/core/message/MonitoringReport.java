@@ -1,6 +1,7 @@
 package io.sunlog.core.message;
 
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Wire;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param elections empty unless a peer may lack one of them
  */
 public record MonitoringReport(
-    int leader,
+    @Wire.ReplicaIndex(optional = true) int leader,
     long commitIndex,
     boolean termLease,
     long[] strategyReadCounts,
     long failedRequestCount,
     @Nullable LeaderLoss leaderLoss,
-    List<Election> elections) {
+    @Wire.Size(max = MonitoringReport.MAX_ELECTION_COUNT) List<Election> elections) {
   public static final int MAX_ELECTION_COUNT = 8;
 }

@@ -2,6 +2,7 @@ package io.sunlog.core.message;
 
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.support.Wire;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -18,9 +19,12 @@ import java.util.List;
  * @param entries digests of entries that its log should have, if it has their positions
  */
 public record PeerEvidence(
-    long bootId, DiskMark mark, List<Long> answeredSentNanos, List<EntryDigest> entries) {
+    @Wire.Fixed long bootId,
+    DiskMark mark,
+    @Wire.Size(max = 2) @Wire.Fixed List<Long> answeredSentNanos,
+    @Wire.Size(max = 2) List<EntryDigest> entries) {
   /** The first 64 bits of the SHA-256 of the entry that contains {@code position}. */
-  public record EntryDigest(LogPosition position, long digest) {
+  public record EntryDigest(LogPosition position, @Wire.Fixed long digest) {
     public static EntryDigest computeDigest(LogPosition position, LogEntry entry) {
       try {
         byte[] hash = MessageDigest.getInstance("SHA-256").digest(entry.getEncoded());

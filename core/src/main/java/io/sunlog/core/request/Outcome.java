@@ -1,6 +1,7 @@
 package io.sunlog.core.request;
 
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.support.Wire;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Map;
@@ -21,7 +22,7 @@ public sealed interface Outcome {
    *
    * @param logTimeMillis an upper bound on the present log time
    */
-  record Answered(long index, ReadStrategy strategy, long logTimeMillis, byte[] result)
+  record Answered(long index, ReadStrategy strategy, @Wire.Signed long logTimeMillis, byte[] result)
       implements Outcome {}
 
   record ClientIdIssued(ClientId clientId) implements Outcome {}

@@ -1,6 +1,7 @@
 package io.sunlog.core.transfer;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.message.Message;
 import io.sunlog.core.support.Timeouts;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,7 @@ public final class TransferPacer {
   public static final int MAX_PENDING_REQUESTS = 512;
 
   /** The most bytes that those requests ask for. */
-  public static final int MAX_PENDING_BYTES = 8 << 20;
+  public static final int MAX_PENDING_BYTES = Message.FeedRequest.MAX_BYTES;
 
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double MIN_BYTES_PER_SECOND = 128 << 10;

@@ -1,5 +1,7 @@
 package io.sunlog.core.tuning;
 
+import io.sunlog.core.support.Wire;
+
 /**
  * What one gateway has measured. The counters and sums run from the start of its process.
  *
@@ -20,7 +22,7 @@ package io.sunlog.core.tuning;
  *     gateway
  */
 public record GatewayLoad(
-    long sampleNanos,
+    @Wire.Fixed long sampleNanos,
     long readCount,
     long writeCount,
     int activeClientCount,

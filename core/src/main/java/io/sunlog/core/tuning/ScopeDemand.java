@@ -1,12 +1,16 @@
 package io.sunlog.core.tuning;
 
 import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.support.Wire;
 
 /**
  * The requests that arrived at one gateway since its last report. The arrays are parallel, and omit
  * the global scope.
  */
-public record ScopeDemand(long[] scopes, int[] readCounts, int[] writeCounts) {
+public record ScopeDemand(
+    @Wire.Size(max = ScopeDemand.MAX_SCOPE_COUNT) @Wire.Fixed long[] scopes,
+    int[] readCounts,
+    int[] writeCounts) {
   /** A report has the first this many scopes that were requested in its interval. */
   public static final int MAX_SCOPE_COUNT = 4096;
 

@@ -4,6 +4,8 @@ import static io.sunlog.core.support.Invariants.checkInvariant;
 
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.message.Message;
+import io.sunlog.core.support.ReplicaSets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +26,53 @@ final class EntryCodec {
 
   private EntryCodec() {}
 
+  static void writeAppend(Message.Append append, WireWriter writer) {
+    writer.writeVarLong(append.term());
+    writer.writeVarLong(append.takeoverIndex());
+    writer.writeBoolean(append.leading());
+    writer.writeBoolean(append.replyRequested());
+    writer.writeVarLong(append.previous().term());
+    writer.writeVarLong(append.previous().index());
+    writeEntries(append.previous(), append.entries(), writer);
+    writer.writeVarLong(append.commitIndex());
+    writer.writeVarLong(append.quorumReaders());
+    writer.writeVarLong(append.relayRecipients());
+  }
+
+  static Message.Append readAppend(WireReader reader, int replicaCount) {
+    long term = reader.readNonNegativeLong("term");
+    long takeoverIndex = reader.readNonNegativeLong("takeoverIndex");
+    boolean leading = reader.readBoolean("leading");
+    boolean replyRequested = reader.readBoolean("replyRequested");
+    LogPosition previous =
+        new LogPosition(reader.readNonNegativeLong("term"), reader.readNonNegativeLong("index"));
+    return new Message.Append(
+        term,
+        takeoverIndex,
+        leading,
+        replyRequested,
+        previous,
+        readEntries(previous, reader),
+        reader.readNonNegativeLong("commitIndex"),
+        reader.readInt("quorumReaders", 0, ReplicaSets.ofAll(replicaCount)),
+        reader.readInt("relayRecipients", 0, ReplicaSets.ofAll(replicaCount)));
+  }
+
+  /** Writes consecutive {@code entries} after the index that precedes them. */
+  static void writeRun(LogEntry[] entries, WireWriter writer) {
+    long previousIndex = entries.length == 0 ? 0 : entries[0].getFirstIndex() - 1;
+    writer.writeVarLong(previousIndex);
+    writeEntries(new LogPosition(0, previousIndex), Arrays.asList(entries), writer);
+  }
+
+  static LogEntry[] readRun(WireReader reader) {
+    return readEntries(new LogPosition(0, reader.readNonNegativeLong("previousIndex")), reader)
+        .toArray(LogEntry[]::new);
+  }
+
   /** Writes {@code entries}, which must follow {@code previous}. */
-  static void writeEntries(LogPosition previous, List<LogEntry> entries, WireWriter writer) {
+  private static void writeEntries(
+      LogPosition previous, List<LogEntry> entries, WireWriter writer) {
     writer.writeVarLong(entries.size());
     LogEntry last = null;
     for (LogEntry entry : entries) {
@@ -47,8 +94,7 @@ final class EntryCodec {
     }
   }
 
-  /** Reads the entries after {@code previous}, whose terms must not exceed {@code maxTerm}. */
-  static List<LogEntry> readEntries(LogPosition previous, long maxTerm, WireReader reader) {
+  private static List<LogEntry> readEntries(LogPosition previous, WireReader reader) {
     int count = reader.readCount("entries.size", MIN_ENTRY_BYTES);
     List<LogEntry> entries = new ArrayList<>(count);
     LogPosition position = previous;
@@ -59,13 +105,13 @@ final class EntryCodec {
       int sharedAndFlag = reader.readInt("entry prefix", 0, maxSharedBytes << 1 | NEW_TERM_FLAG);
       long term =
           (sharedAndFlag & NEW_TERM_FLAG) == 0 ? position.term() : reader.readVarLong("entry term");
-      WireReader.checkRange("entry term", term, position.term(), maxTerm);
+      WireReader.checkRange("entry term", term, position.term(), Long.MAX_VALUE);
       logTimeMillis += reader.readSignedLong("entry time");
       int prefixBytes = LogEntry.HEADER_BYTES + (sharedAndFlag >> 1);
       byte[] encoded = reader.readBytes("entry", LogEntry.MAX_ENCODED_BYTES, prefixBytes);
       System.arraycopy(last, 0, encoded, 0, prefixBytes);
       ByteBuffer.wrap(encoded).putLong(position.index() + 1).putLong(term).putLong(logTimeMillis);
-      entries.add(wrapEntry(encoded));
+      entries.add(LogEntry.wrap(encoded));
       position = entries.getLast().getPosition();
       WireReader.checkRange("entry index", position.index(), 1, Long.MAX_VALUE);
       last = encoded;
@@ -78,13 +124,5 @@ final class EntryCodec {
     int end = Math.min(start + MAX_SHARED_BYTES, Math.min(first.length, second.length));
     int mismatch = Arrays.mismatch(first, start, end, second, start, end);
     return mismatch < 0 ? end - start : mismatch;
-  }
-
-  static LogEntry wrapEntry(byte[] encoded) {
-    try {
-      return LogEntry.wrap(encoded);
-    } catch (IllegalArgumentException e) {
-      throw new MalformedMessageException("invalid entry: " + e.getMessage(), e);
-    }
   }
 }

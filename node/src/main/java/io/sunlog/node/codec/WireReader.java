@@ -35,7 +35,7 @@ public final class WireReader {
   }
 
   /** Reads one of {@code constants}, which are all of an enum's in declaration order. */
-  public <E extends Enum<E>> E readEnum(String field, List<E> constants) {
+  public <E> E readEnum(String field, List<E> constants) {
     return constants.get((int) checkRange(field, readByte(field), 0, constants.size() - 1L));
   }
 
@@ -71,10 +71,6 @@ public final class WireReader {
   public long readSignedLong(String field) {
     long zigzag = readVarLong(field);
     return (zigzag >>> 1) ^ -(zigzag & 1);
-  }
-
-  public int readSignedInt(String field) {
-    return (int) checkRange(field, readSignedLong(field), Integer.MIN_VALUE, Integer.MAX_VALUE);
   }
 
   /** Reads a count of elements that the remaining input can hold, which bounds allocation. */

@@ -128,7 +128,7 @@ final class MessageCodecTest {
   void rejectsValuesThatExceedTheMembership() throws ReflectiveOperationException {
     Message largerHeartbeat = createLargerHeartbeat();
 
-    assertRejected(largerHeartbeat, "roundTripMicros.length must be from 5 to 5, not 6");
+    assertRejected(largerHeartbeat, "roundTripMicros.size must be from 5 to 5, not 6");
     assertRejected(new Message.ReadProbe(5, 1, 1, false, 0), "gateway must be from 0 to 4, not 5");
     var move =
         new Payload.OperatorChange(
@@ -174,11 +174,11 @@ final class MessageCodecTest {
   }
 
   @Test
-  void encodesAProbeReplyInTheVersionOneLayout() {
+  void encodesAProbeReplyAsItsTagAndComponents() {
     Message reply = new Message.ProbeReply(0x0102, 300, 7, -1, new LogPosition(7, 128), 3, true);
 
     assertThat(ByteBufUtil.hexDump(encodeMessage(reply)))
-        .isEqualTo("0b" + "0000000000000102" + "ac02" + "07" + "01" + "078001" + "03" + "01");
+        .isEqualTo("15" + "0000000000000102" + "ac02" + "07" + "01" + "078001" + "03" + "01");
   }
 
   private static List<Message> generateMessages(int seed, int replicaCount) {
