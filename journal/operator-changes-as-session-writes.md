@@ -26,6 +26,7 @@ A request without `expected_revision` can still overwrite a later change after i
 - `other-62-pin-times-out-over-two-seconds.md` blamed the two round trips of a ticket. With one round trip the test still timed out, and the leader's log did not grow. The other replicas exclude a peer whose round trip is 2 s or more, and dropped all its requests. They now execute its control requests.
 - The gateway first took a client id for a plain request through `IssueClientId`, which costs a round trip when it proxies. It now creates the id itself whenever it hears a leader.
 - Removing the field `prepare` would have made an earlier Java client's validation step execute the change, as protobuf drops unknown fields. `sequence` has that field number, so the step is refused for its missing `client_id`.
+- The feed's entries first had new fields for several settings, an opening and a refusal's cause. 30b2e9ac's `sunlog log` fails on any unknown field, and so on every log. The entries now use only their former fields.
 - Old entries have a decoder but no encoder. A recovery re-encoded the entries of its uncertain tail, which would have failed on an upgraded log. It now copies their bytes.
 
 **Cost.** A move starts one commit later: 33 ms from Tokyo on `paired.yaml`. If the target fails during the handoff of an idle cluster, writes resume after 956 to 965 ms over ten phases of the heartbeats, against 863 to 967 ms before: the announcement of that commit is always the leader's last message, as one is under load.

@@ -142,9 +142,9 @@ func (checker *Checker) replayFeed() {
 			}
 			replicationQuorum, readQuorum = w, r
 		case "policy":
-			settings := toObject(body["settings"])
-			for setting, text := range settings {
-				value := toString(text)
+			settings, values := strings.Split(toString(body["setting"]), ";"), strings.Split(toString(body["value"]), ";")
+			for position, setting := range settings {
+				value := values[position]
 				if value == "auto" || value == "none" {
 					value = ""
 				}

@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import java.util.StringJoiner;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.ActivateEntry;
 import io.sunlog.api.v1.ClusterVersionEntry;
@@ -191,7 +192,7 @@ public final class FeedTranslator {
       Enum<?> reason =
           result.index() == entry.getIndex() ? result.code() : AppliedEntry.Disposition.DUPLICATE;
       entry.setOperatorAction(
-          action.setAction("refuse_request").setReason(Responses.formatName(reason)));
+          action.setAction("refuse_request").setTarget(Responses.formatName(reason)));
       return;
     }
     switch (command) {
@@ -199,29 +200,28 @@ public final class FeedTranslator {
       case OperatorCommand.MoveLeader(int target) ->
           entry.setOperatorAction(
               action.setAction("move_leader").setTarget(membership.getId(target)));
-      case OperatorCommand.AnnounceSale(int replica, long openingMillis) ->
+      case OperatorCommand.AnnounceSale(int replica, _) ->
           entry.setOperatorAction(
               action
                   .setAction("announce_sale")
                   .setTarget(membership.getRegion(replica))
-                  .setOpensAtMs(openingMillis));
+                  );
       case OperatorCommand.CancelAnnouncements(int replica) ->
           entry.setOperatorAction(
               action.setAction("cancel_announcements").setTarget(membership.getRegion(replica)));
     }
   }
 
+  /** It adds no field to the entry, as the {@code sunlog log} of 30b2e9ac fails on an unknown one. */
   private PolicyEntry.Builder formatSettings(Map<TuningPolicy.Setting, Integer> values) {
-    PolicyEntry.Builder entry = PolicyEntry.newBuilder();
+    StringJoiner keys = new StringJoiner(";");
+    StringJoiner texts = new StringJoiner(";");
     values.forEach(
         (setting, value) -> {
-          String text = policies.formatValue(setting, value);
-          if (entry.getSetting().isEmpty()) {
-            entry.setSetting(setting.getKey()).setValue(text);
-          }
-          entry.putSettings(setting.getKey(), text);
+          keys.add(setting.getKey());
+          texts.add(policies.formatValue(setting, value));
         });
-    return entry;
+    return PolicyEntry.newBuilder().setSetting(keys.toString()).setValue(texts.toString());
   }
 
   private void setClientWrite(

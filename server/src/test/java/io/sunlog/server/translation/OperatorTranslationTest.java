@@ -1,5 +1,9 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.v1.PolicyEntry;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
+import java.util.Map;
+import java.util.EnumMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -57,12 +61,12 @@ class OperatorTranslationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "APPLIED, 9, move_leader, ''",
+    "APPLIED, 9, move_leader, tokyo-1",
     "APPLIED, 5, refuse_request, duplicate",
     "REVISION_MISMATCH, 9, refuse_request, revision_mismatch"
   })
   void feedShowsWhetherAChangeTookEffect(
-      ChangeResult.Code code, long resultIndex, String expectedAction, String expectedReason) {
+      ChangeResult.Code code, long resultIndex, String expectedAction, String expectedTarget) {
     var change =
         new Payload.OperatorChange(
             new WriteId(new ClientId(1, 2), 1, 0), 1, new OperatorCommand.MoveLeader(0));
@@ -75,7 +79,17 @@ class OperatorTranslationTest {
     OperatorActionEntry action = FEED.translateEntry(applied).getOperatorAction();
 
     assertThat(action.getAction()).isEqualTo(expectedAction);
-    assertThat(action.getReason()).isEqualTo(expectedReason);
+    assertThat(action.getTarget()).isEqualTo(expectedTarget);
+  }
+
+  @Test
+  void feedJoinsTheSettingsOfOneEntry() {
+    var values = new EnumMap<>(Map.of(Setting.CONTROLLER_ENABLED, 0, Setting.PINNED_LEADERS, 0));
+
+    PolicyEntry policy = FEED.translateStoredEntry(LogEntry.create(1, 1, 0, new Payload.InitialSettings(values))).getPolicy();
+
+    assertThat(policy.getSetting()).isEqualTo("controller;leader");
+    assertThat(policy.getValue()).isEqualTo("false;auto");
   }
 
   @Test
