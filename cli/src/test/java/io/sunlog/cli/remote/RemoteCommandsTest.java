@@ -247,6 +247,7 @@ class RemoteCommandsTest {
           controller explain | explain_controller {}
           controller announce a --cancel | announce_sale {region: 'a' cancel: true}
           controller pause | set_policy {paused: true}
+          controller set controller=false replication_quorum=auto leader=tokyo | set_policy {paused: true replication_quorum: 0 leader: 'tokyo'}
           controller resume | set_policy {paused: false}
           controller pin --leader a --read-strategy quorum | set_policy {leader: 'a' read_strategy: 'quorum'}
           controller unpin --leader | set_policy {leader: ''}
@@ -282,6 +283,9 @@ class RemoteCommandsTest {
           quorum set many | W 'many' must be
           controller pin | give --leader
           controller pin --leader auto | use 'controller unpin'
+          controller set leases=true | KEY must be one of
+          controller set controller=no | controller must be true or false
+          controller set min_replication_quorum=0 | must be a positive integer or auto
           controller exclude , | use --none
           controller exclude auto auto | use --none
           log --limit 0 | --limit 0 must be

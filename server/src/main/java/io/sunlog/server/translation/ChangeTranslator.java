@@ -54,7 +54,9 @@ public final class ChangeTranslator {
     if (identity.equals(NO_IDENTITY)) {
       return new Request.AnonymousChange(command, expectedRevision);
     } else if (identity.clientId().isEmpty()) {
-      throw new IllegalArgumentException("sequence requires client_id; a client that sends prepare instead is from an earlier release, and must be upgraded for this operation");
+      throw new IllegalArgumentException(
+          "sequence requires client_id; a client that sends prepare instead is from an earlier"
+              + " release, and must be upgraded for this operation");
     }
     var change =
         new Payload.OperatorChange(requests.parseWriteId(identity), expectedRevision, command);

@@ -1,6 +1,5 @@
 package io.sunlog.server.translation;
 
-import java.util.StringJoiner;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.ActivateEntry;
 import io.sunlog.api.v1.ClusterVersionEntry;
@@ -33,6 +32,7 @@ import io.sunlog.inventory.ResultCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Converts applied log entries to change feed entries. It is thread-safe. */
@@ -170,7 +170,6 @@ public final class FeedTranslator {
       case Payload.Retention(long firstIndex) ->
           entry.setPolicy(
               PolicyEntry.newBuilder()
-                  .putSettings(RETENTION_SETTING, Long.toString(firstIndex))
                   .setSetting(RETENTION_SETTING)
                   .setValue(Long.toString(firstIndex)));
       case Payload.Recovery(long lastKeptIndex, long movedCount) ->
@@ -202,17 +201,16 @@ public final class FeedTranslator {
               action.setAction("move_leader").setTarget(membership.getId(target)));
       case OperatorCommand.AnnounceSale(int replica, _) ->
           entry.setOperatorAction(
-              action
-                  .setAction("announce_sale")
-                  .setTarget(membership.getRegion(replica))
-                  );
+              action.setAction("announce_sale").setTarget(membership.getRegion(replica)));
       case OperatorCommand.CancelAnnouncements(int replica) ->
           entry.setOperatorAction(
               action.setAction("cancel_announcements").setTarget(membership.getRegion(replica)));
     }
   }
 
-  /** It adds no field to the entry, as the {@code sunlog log} of 30b2e9ac fails on an unknown one. */
+  /**
+   * It adds no field to the entry, as the {@code sunlog log} of 30b2e9ac fails on an unknown one.
+   */
   private PolicyEntry.Builder formatSettings(Map<TuningPolicy.Setting, Integer> values) {
     StringJoiner keys = new StringJoiner(";");
     StringJoiner texts = new StringJoiner(";");

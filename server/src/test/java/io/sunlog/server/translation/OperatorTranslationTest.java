@@ -1,13 +1,10 @@
 package io.sunlog.server.translation;
 
-import io.sunlog.api.v1.PolicyEntry;
-import io.sunlog.core.tuning.TuningPolicy.Setting;
-import java.util.Map;
-import java.util.EnumMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.sunlog.api.v1.OperatorActionEntry;
+import io.sunlog.api.v1.PolicyEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.core.log.AppliedEntry;
@@ -19,11 +16,14 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.log.WriteId;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request.AnonymousChange;
+import io.sunlog.core.tuning.TuningPolicy.Setting;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -86,7 +86,9 @@ class OperatorTranslationTest {
   void feedJoinsTheSettingsOfOneEntry() {
     var values = new EnumMap<>(Map.of(Setting.CONTROLLER_ENABLED, 0, Setting.PINNED_LEADERS, 0));
 
-    PolicyEntry policy = FEED.translateStoredEntry(LogEntry.create(1, 1, 0, new Payload.InitialSettings(values))).getPolicy();
+    PolicyEntry policy =
+        FEED.translateStoredEntry(LogEntry.create(1, 1, 0, new Payload.InitialSettings(values)))
+            .getPolicy();
 
     assertThat(policy.getSetting()).isEqualTo("controller;leader");
     assertThat(policy.getValue()).isEqualTo("false;auto");
