@@ -55,4 +55,4 @@ Its `sunlog log` did not: its printer fails on any unknown field, and each new l
 `tools/upgrade/check_restart.py` ran from 30b2e9ac with 18 writers, on three cores of a busy machine. With 3 replicas the longest gap was 8.1 s: 1.4 s for the stop,
 and the rest mostly for the JVMs, which started without a class archive while they trained one. With the archive created in advance it was 4.5 s,
 so the procedure has that step. With 9 replicas on the same three cores, at a load average of 85 on 32 cores, it was 18.9 s, which misses the
-target of 10 s. No run lost or repeated an order.
+target of 10 s. From e15b2a44, 3 replicas paused for 5.5 s. No run lost or repeated an order.
