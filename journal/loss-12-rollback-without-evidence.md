@@ -50,3 +50,5 @@ The campaign rolls volumes back with and without a reboot. Planted bugs: `extern
 
 The original scripts need an answer while both holders are dead, so their set-up cannot complete now. `tools/reproductions/rollback/rollback_without_reboot.py`
 requires 40 s without a wrong answer, and the sale once a holder returns. Its four cases passed, in one run each. The unit has not run under systemd with the new lines.
+
+[Witnesses](rollback-witnesses.md) later bounded this loss to about a second of writes.

@@ -46,6 +46,7 @@ public final class Recovery implements LogListener {
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceMetadataSave;
   private final ReplicaContext.Stopwatch sinceWitnessSample;
+  private final ReplicaContext.Stopwatch sinceCommitReachable;
   private LogPosition sampledCommit = LogPosition.ORIGIN;
   private boolean unreachableCommitReported;
   private DiskMark startMark;
@@ -73,6 +74,7 @@ public final class Recovery implements LogListener {
     epochGuard = new EpochGuard(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());
     witnesses = new CommitWitnesses(context, local);
+    sinceCommitReachable = context.startStopwatch();
     sinceWitnessSample = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
@@ -355,11 +357,13 @@ public final class Recovery implements LogListener {
 
   private void reportUnreachableCommit() {
     PeerTable peers = local.peers();
-    if (!local.terms().isLeaderSilentFor(Timeouts.REQUEST_TIMEOUT_NANOS)) {
+    if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
+        || 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()
+        || !isCommitUnreachable()) {
       unreachableCommitReported = false;
+      sinceCommitReachable.restart();
     } else if (!unreachableCommitReported
-        && 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum()
-        && isCommitUnreachable()) {
+        && sinceCommitReachable.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS)) {
       unreachableCommitReported = true;
       LogPosition commit = metadata.getWitnessedCommit();
       context.reportEvent(

@@ -6,7 +6,6 @@ import io.sunlog.simulator.invariant.RareState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   private static final int DEFAULT_SEED_COUNT = 2000;
@@ -62,13 +61,6 @@ class CampaignTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-90", withExceptions = AssertionError.class)
-  void restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedSuccessor() {
-    assertThat(Simulation.runSeed(52_006_420).violation()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-105", withExceptions = AssertionError.class)
   void writesResumeInTheUntracedSeeds() {
     assertThat(List.of(64_003_481L, 64_010_608L, 64_017_515L))
         .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());

@@ -336,7 +336,7 @@ class SlowHolderTest extends CrashedHoldersScenario {
     getReplica(SEOUL).losePower();
     getReplica(SEOUL).startProcess();
 
-    assertWritesResumeAfterHolderDelayGrows();
+    assertWritesResumeAfterHolderDelayGrows(TOKYO_1);
   }
 
   @Test
@@ -344,7 +344,26 @@ class SlowHolderTest extends CrashedHoldersScenario {
     killLeaderAfterAppendToOneFollower();
     getReplica(SEOUL).resumeProcess();
 
-    assertWritesResumeAfterHolderDelayGrows();
+    assertWritesResumeAfterHolderDelayGrows(TOKYO_1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-90", withExceptions = AssertionError.class)
+  void restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedFollower() {
+    startCluster();
+    getReplica(VIRGINIA_2).killProcess();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    getReplica(TOKYO_1).hangDisk();
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    getReplica(TOKYO_1).losePower();
+    getReplica(TOKYO_1).cancelDiskFaults();
+    getReplica(TOKYO_1).repairDiskSpeed();
+    network.healAllLinks();
+
+    getReplica(TOKYO_1).startProcess();
+
+    assertWritesResumeAfterHolderDelayGrows(VIRGINIA_2);
   }
 
   /** Leaves seoul-1 paused, so that the other six replicas have elected no leader. */
@@ -360,7 +379,7 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   /** The holder's tail cannot be replicated until the delay has reached its final value. */
-  private void assertWritesResumeAfterHolderDelayGrows() {
+  private void assertWritesResumeAfterHolderDelayGrows(int deadReplica) {
     Rule tailRequests = network.dropMessages(hasType(Message.LogTailRequest.class));
     Rule voteRequests =
         network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
@@ -373,7 +392,7 @@ class SlowHolderTest extends CrashedHoldersScenario {
     tailRequests.releaseMessages();
     voteRequests.releaseMessages();
 
-    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertWritesResume(getReplicasExcept(deadReplica, TOKYO_2));
   }
 
   @ParameterizedTest(name = "it arrives after the new start's heartbeat: {0}")
