@@ -341,7 +341,7 @@ public sealed interface Message {
   record ReadProbe(
       @Wire.ReplicaIndex int gateway,
       @Wire.Fixed long gatewayBootId,
-      long round,
+      @Wire.Signed long round,
       boolean forLeader,
       int hopCount)
       implements ReadMessage {}
@@ -356,7 +356,7 @@ public sealed interface Message {
    */
   record ProbeReply(
       @Wire.Fixed long gatewayBootId,
-      long round,
+      @Wire.Signed long round,
       long term,
       @Wire.Range(min = ProbeReply.NOT_LEADER, max = Long.MAX_VALUE) long leaderCommitIndex,
       LogPosition lastPosition,
