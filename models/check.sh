@@ -95,7 +95,7 @@ identity-empty-permits  2 0 2 0 2 NO_READS EMPTY_DISK_IS_PERMITTED     logIsBoot
 identity-early-write    3 1 2 0 1 NO_READS WRITE_BEFORE_CONSUMPTION    logIsBootstrappedOnce
 identity-early-consume  3 1 1 0 0 NO_READS CONSUMED_ON_ENTRY           bootstrapIsRepeatable
 identity-faults         3 1 2 0 2 NO_READS NONE                        none
-identity-elections      3 1 3 0 1 NO_READS NONE                        none
+identity-elections      3 1 3 0 0 NO_READS NONE                        none
 CASES
 }
 

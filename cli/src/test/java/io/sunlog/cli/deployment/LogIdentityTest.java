@@ -8,6 +8,9 @@ import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
 import io.sunlog.core.log.LogId;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.SunlogNode;
 import io.sunlog.server.DeliveredPermit;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log id, the permission to bootstrap and the epoch, from {@code init} to the status. */
 class LogIdentityTest {
@@ -93,11 +97,52 @@ class LogIdentityTest {
     assertThat(upgradeCluster("first")).isNotEqualTo(upgradeCluster("second"));
   }
 
+  @Test
+  void directoryOfAnotherLogOfCffc894IsFencedAfterTheUpgrade() throws Exception {
+    Path content = Fixture.extractArchive("released-cffc894-sales.zip", directory.resolve("zip"));
+    try (TestDeployment deployment = Fixture.startCluster(content, directory.resolve("cluster"))) {
+      waitUntil(() -> hasIdentifiedEpoch(deployment) && readStatus(deployment).getReady());
+      deployment.stopServer(2);
+      Files.move(deployment.loadConfiguration(2).node().dataDirectory(), directory.resolve("own"));
+
+      assertOtherLogIsFenced(deployment);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-55", withExceptions = AssertionError.class)
+  void directoryOfAnotherLogOfCffc894IsFencedDuringTheUpgrade() throws Exception {
+    Path content = Fixture.extractArchive("released-cffc894-sales.zip", directory.resolve("zip"));
+    try (TestDeployment deployment =
+        Fixture.startReplicas(content, directory.resolve("cluster"), 2)) {
+      waitUntil(() -> readStatus(deployment).getReady());
+
+      assertOtherLogIsFenced(deployment);
+    }
+  }
+
+  /** Starts a-3 on a directory that has the same cluster id and terms, and other entries. */
+  private void assertOtherLogIsFenced(TestDeployment deployment) throws Exception {
+    NodeConfiguration configuration = deployment.loadConfiguration(2).node();
+    Path content = Fixture.extractArchive("released-cffc894.zip", directory.resolve("other"));
+    Fixture.copyTree(Fixture.getDataDirectory(content, 2), configuration.dataDirectory());
+
+    try (SunlogNode node = SunlogNode.start(configuration, new InventoryFactory())) {
+      waitUntil(() -> node.getTerminationFuture().isDone() || node.isReady());
+      assertThat(node.getTerminationFuture()).isDone();
+      assertThatThrownBy(node.getTerminationFuture()::join).hasMessageContaining("fenced");
+    }
+  }
+
+  private static boolean hasIdentifiedEpoch(TestDeployment deployment) throws IOException {
+    return !readStatus(deployment).getEpoch().matches("|0{15}2\\..*");
+  }
+
   private String upgradeCluster(String name) throws Exception {
     Path content =
         Fixture.extractArchive("released-e15b2a44.zip", directory.resolve(name + "-zip"));
     try (TestDeployment deployment = Fixture.startCluster(content, directory.resolve(name))) {
-      waitUntil(() -> !readStatus(deployment).getEpoch().matches("|0{15}2\\..*"));
+      waitUntil(() -> hasIdentifiedEpoch(deployment));
       return readStatus(deployment).getEpoch();
     }
   }

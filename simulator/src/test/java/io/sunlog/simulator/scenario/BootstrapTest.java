@@ -1,11 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.time.Duration;
@@ -14,16 +12,16 @@ import org.junit.jupiter.api.Test;
 
 class BootstrapTest extends Scenario {
   @Test
-  void firstLeaderThatOnlyReplicationQuorumAcknowledgesHandsOff() {
-    assertFirstLeaderIsReplaced(2, HANDOFF_STARTED);
+  void firstLeaderThatOnlyReplicationQuorumAcknowledgesStepsDown() {
+    assertFirstLeaderStepsDown(2);
   }
 
   @Test
   void firstLeaderWithoutAnElectionQuorumStepsDown() {
-    assertFirstLeaderIsReplaced(5, LEADER_STEPPED_DOWN);
+    assertFirstLeaderStepsDown(5);
   }
 
-  private void assertFirstLeaderIsReplaced(int heardFollowerCount, ProtocolEvent expectedEvent) {
+  private void assertFirstLeaderStepsDown(int heardFollowerCount) {
     startProcesses();
     int firstLeader = awaitElection();
     int[] followers = getReplicasExcept(firstLeader);
@@ -36,7 +34,7 @@ class BootstrapTest extends Scenario {
     assertThat(cluster.getStatus(firstLeader).commitIndex()).isPositive();
     cluster.runFor(ofSeconds(2));
 
-    assertThat(getReporters(expectedEvent)).containsExactly(firstLeader);
+    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(firstLeader);
     // Exactly N - f others remain, and the first leader keeps running.
     getReplica(followers[0]).killProcess();
     int successor = awaitElection();
