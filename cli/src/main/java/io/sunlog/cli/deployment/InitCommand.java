@@ -193,7 +193,6 @@ public final class InitCommand implements Callable<Integer> {
     Wrote %1$s for the cluster %2$s. Its certificates expire at %3$s.
       replicas/ID/  copy to that replica's machine, and run: sunlog serve --config sunlog.yaml
       hosts         each replica's id and host, one to a line
-      log-id        names the cluster's log in every configuration; keep it
       client/       ca.crt, endpoints and one file for each token; give a client only its own token
       authority/    signs the certificates; keep it off the replicas, and back it up\
     """
