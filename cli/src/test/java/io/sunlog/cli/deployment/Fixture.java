@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
 import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.server.DeliveredPermit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystems;
@@ -73,6 +74,9 @@ final class Fixture {
             + settings
             + "}\n";
     assertThat(deployment.executeInit(document).error()).isEmpty();
+    for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+      removeLogId(deployment, replica);
+    }
     for (int replica = 0; replica < runningCount; replica++) {
       copyTree(
           getDataDirectory(content, replica),
@@ -80,6 +84,16 @@ final class Fixture {
       deployment.startServer(replica);
     }
     return deployment;
+  }
+
+  /** An earlier {@code sunlog init} wrote neither a log id nor a permission to bootstrap. */
+  private static void removeLogId(TestDeployment deployment, int replica) throws IOException {
+    Path file = deployment.getReplicaFile(replica, "sunlog.yaml");
+    Files.write(
+        file,
+        Files.readAllLines(file).stream().filter(line -> !line.startsWith("log_id:")).toList());
+    Files.delete(deployment.getReplicaFile(replica, DeliveredPermit.RELATIVE_PATH));
+    assertThat(file).content().doesNotContain("log_id");
   }
 
   /** Prints the whole change feed of the first replica, as JSON. */
