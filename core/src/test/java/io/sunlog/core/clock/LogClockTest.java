@@ -94,6 +94,22 @@ final class LogClockTest {
     assertThat(maxEarlyNanos).isNegative();
   }
 
+  /** The replies of the three correct peers are too slow to prove the jump yet. */
+  @Test
+  void oneOfFourPeersDoesNotConfirmAJump() {
+    LogClock jumpingClock = new LogClock(5);
+    for (int peer = 1; peer <= 4; peer++) {
+      jumpingClock.recordReply(peer, new ClockSample(1, 0, 0), 0);
+    }
+    long jumpNanos = 390 * MILLISECOND;
+    jumpingClock.addStep(jumpNanos, jumpNanos);
+
+    jumpingClock.recordReply(1, new ClockSample(1, jumpNanos, jumpNanos), jumpNanos);
+
+    assertThat(jumpingClock.getNanos()).isEqualTo(jumpNanos);
+    assertThat(jumpingClock.getConfirmedNanos()).isNegative();
+  }
+
   @Test
   void slowLinkDelaysConfirmationByAtMostOneSecond() {
     for (int delayMillis = 0; delayMillis < 20_000; delayMillis += 100) {

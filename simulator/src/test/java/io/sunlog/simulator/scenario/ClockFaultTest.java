@@ -114,7 +114,7 @@ class ClockFaultTest extends GrantScenario {
             applyToReplicas(
                 replica -> replica.stepClocks(step, step), getReplicasExcept(LONDON_1)));
     for (int second = 0; second < 29; second++) {
-      network.delayOneWay(LONDON_1, TOKYO_1, ofMillis(second % 2 * stallMillis));
+      network.delayOneWay(LONDON_1, TOKYO_1, ofMillis(second % 2 == 0 ? 0 : stallMillis));
       cluster.runFor(ofSeconds(1));
     }
 
