@@ -84,11 +84,29 @@ final class DiagnosisRules {
       return diagnoseCutOff();
     } else if (findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures()) {
       return diagnoseLostDisks();
+    } else if (disconnected.isEmpty() && isCommitLost()) {
+      return createLeaderless(
+          State.NEEDS_RECOVERY,
+          "No election is possible, because no replica has an entry that was reported as"
+              + " committed.",
+          "If a data directory with that entry still exists, start its replica on it. Otherwise run"
+              + " `sunlog recover`, which changes nothing without `--confirm`.",
+          findReplicas(DISK_FLAGGED));
     } else if (status.toleratedFailures() < 0) {
       return mayHaveUnseenLeader() ? diagnoseCutOff() : diagnoseLostQuorum();
     }
     return createLeaderless(
         State.ELECTING, "The replicas are electing a leader. " + describeVoters(), "", List.of());
+  }
+
+  private boolean isCommitLost() {
+    Message.Heartbeat own = getHeartbeat(status.self());
+    return own != null
+        && findReplicas(
+                replica ->
+                    !hasHeartbeat(
+                        replica, peer -> own.commitPosition().isAfter(peer.lastPosition())))
+            .isEmpty();
   }
 
   private boolean hasNoEpoch(int replica) {

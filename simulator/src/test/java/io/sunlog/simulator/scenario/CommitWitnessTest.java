@@ -14,12 +14,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.Heartbeat;
 import io.sunlog.core.message.Message.HeartbeatReply;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.core.request.Request.Recover;
+import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -67,6 +69,11 @@ class CommitWitnessTest extends RollbackScenario {
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2, SEOUL);
     cluster.runFor(ofSeconds(15));
     assertThat(getEvents(ELECTION_WON)).isEmpty();
+    ReplicaStatus status = cluster.getStatus(LONDON_1);
+    assertThat(
+            Diagnosis.diagnoseCluster(cluster.getMembership(), status, status.createdNanos())
+                .state())
+        .isEqualTo(Diagnosis.State.NEEDS_RECOVERY);
 
     Outcome report = awaitOutcome(cluster.submitRequest(LONDON_1, new Recover(false)));
     awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));

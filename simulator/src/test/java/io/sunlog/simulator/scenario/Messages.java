@@ -45,4 +45,12 @@ final class Messages {
   static Predicate<Envelope> announcesCommitOf(long index) {
     return hasType(Append.class, append -> append.commitIndex() >= index);
   }
+
+  /** Also matches the heartbeats, through which a witness learns of the commit. */
+  static Predicate<Envelope> revealsCommitOf(long index) {
+    return announcesCommitOf(index)
+        .or(
+            hasType(
+                Message.Heartbeat.class, heartbeat -> heartbeat.commitPosition().index() >= index));
+  }
 }

@@ -2,7 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
+import static io.sunlog.simulator.scenario.Messages.revealsCommitOf;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,7 +39,7 @@ class MovedTailTest extends Scenario {
   void loseAllDisksButOne() {
     startCluster();
     certainIndex = cluster.getStatus(TOKYO_1).lastIndex();
-    network.dropMessages(announcesCommitOf(certainIndex + 1));
+    network.dropMessages(revealsCommitOf(certainIndex + 1));
     // One flush sends all writes, because each later message would announce a commit.
     submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, BUYER, SEAT, 600));
     Request.Builder request = Request.newBuilder();

@@ -1,13 +1,14 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Messages.revealsCommitOf;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.request.Outcome;
@@ -184,7 +185,10 @@ class RecoveryTailTest extends Scenario {
 
     recoverFrom(TOKYO_1);
 
-    assertThat(findRecovery().movedCount()).isGreaterThan(4);
+    assertThat(cluster.getAppliedEntries())
+        .filteredOn(record -> record.entry().getIndex() > IndexRanges.MIN_START_INDEX)
+        .filteredOn(record -> record.entry().isClientCommand())
+        .hasSize(8);
     healAndCheckHistory();
   }
 
@@ -324,7 +328,7 @@ class RecoveryTailTest extends Scenario {
   private void sellSeatWithoutAnnouncingTheCommitTo(int... replicas) {
     startCluster();
     network.dropMessages(
-        isTo(replicas).and(announcesCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1)));
+        isTo(replicas).and(revealsCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1)));
     sale = sellSeat(TOKYO_1, SEAT);
     cluster.runFor(ofMillis(240));
   }

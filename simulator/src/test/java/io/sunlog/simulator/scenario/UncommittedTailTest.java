@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Messages.revealsCommitOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -175,7 +175,7 @@ class UncommittedTailTest extends Scenario {
   }
 
   private long sellSeatWithoutAnnouncingTheCommit() {
-    network.dropMessages(announcesCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1));
+    network.dropMessages(revealsCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1));
     return sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
   }
 
