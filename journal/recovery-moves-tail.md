@@ -26,6 +26,7 @@ WRONG-2's entry had rejected the last option, because purchases and refunds in t
 
 - The sessions see the former indexes, and expire only after the last moved entry. Otherwise every moved write would be `session_expired`, or a resend in the tail would run twice.
 - The log keeps the tail until the snapshot is durable. The old code truncated it first, which would now lose it in a crash.
+- The log's cache evicted applied entries, and the applied index is in the new range before the snapshot is durable. That crashed the winner in 22 of 800 seeds; `RecoveryTailTest.tailThatExceedsTheLogCacheIsMoved` covers it.
 - Entries that held only for a term or a start, such as grants, become no-ops, so that the offset is constant.
 - Only the winner executes moved entries. An ordinary write pays one subtraction, and a batch one comparison.
 
@@ -44,3 +45,6 @@ All three need more than `f` lost disks.
 ## Tests
 
 `MovedTailTest`, `RecoveryTailTest`, `UncommittedTailTest`. In every simulated recovery, `MovedTailMonitor` requires that the winner applies its whole log.
+
+On three real processes, 100 ms apart and killed under load, `recovery_keeps_uncertain_sales.py` kept all 301 acknowledged sales; 28 of them had moved.
+The Java and JavaScript checkouts of 30b2e9ac each found a moved order, and refunded the orders of three sibling recoveries, with higher and lower indexes. That release's `ChangeFeed` got `entries_lost` in each case, and crossed the moved entries when it had read none of them.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.IndexRanges;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.support.Limits;
 import io.sunlog.statemachine.Snapshot;
@@ -46,6 +47,16 @@ class SessionTableTest {
 
   private AppliedEntry.Disposition applyCommand(ClientId id, long sequence) {
     return applyCommand(id, sequence, 0, new byte[] {1}).disposition();
+  }
+
+  @Test
+  void idOfASiblingRecoveryWithHigherIndexesIsExpired() {
+    lastIndex = IndexRanges.MIN_START_INDEX + IndexRanges.MIN_GAP;
+
+    assertThat(applyCommand(new ClientId(lastIndex + IndexRanges.MIN_GAP, 44), 1))
+        .isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(new ClientId(lastIndex, 55), 1))
+        .isEqualTo(AppliedEntry.Disposition.EXECUTED);
   }
 
   @Test

@@ -14,8 +14,6 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each recovery has its own epoch and index range, whatever the surviving disks remember. */
 class RecoveryGenerationTest extends Scenario {
@@ -50,11 +48,8 @@ class RecoveryGenerationTest extends Scenario {
     assertFenced(SEOUL, oldDirectory);
   }
 
-  /** Either range can be the higher one, so the seeds cover both orders. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
-  void clientIdOfRecoveryThatNoSurvivorRemembersIsExpired(long seed) {
-    builder.setSeed(seed);
+  @Test
+  void clientIdOfRecoveryThatNoSurvivorRemembersIsExpired() {
     startCluster();
     cluster.runFor(ofSeconds(1));
     MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
