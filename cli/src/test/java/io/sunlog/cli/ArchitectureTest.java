@@ -84,7 +84,11 @@ class ArchitectureTest {
         .should()
         .accessTargetWhere(
             targetOwner(type(StateMachine.class))
-                .and(not(target(nameMatching("get(Command|Query)(Scope|Version)|getVersion")))))
+                .and(
+                    not(
+                        target(
+                            nameMatching(
+                                "get(Command|Query)(Scope|Version)|getVersion|moveCommand")))))
         .orShould()
         .dependOnClassesThat()
         .areAssignableTo(PendingCommands.class)

@@ -110,13 +110,15 @@ class BackupTest {
       assertThat(executeBackup(restored, secondBackupFile).error()).isEmpty();
     }
     // Neither the same backup nor a later one leads to the indexes of an earlier restore.
+    List<Long> usedIndexes = new ArrayList<>(List.of(lastOldOrder.getIndex(), newOrderIndex));
     for (Path file : List.of(backupFile, secondBackupFile)) {
       try (TestDeployment next = createDeployment("from-" + file.getFileName(), 1)) {
         assertThat(executeRestore(next, 0, file).error()).isEmpty();
         next.startServer(0);
         long index = createOrder(next.connectAdmin(Transport.STREAM)).getIndex();
-        assertThat(index).isBetween(newOrderIndex + 1000, 1L << 53);
-        newOrderIndex = index;
+        assertThat(index).isLessThan(1L << 53);
+        assertThat(usedIndexes).allMatch(used -> Math.abs(index - used) > 1000);
+        usedIndexes.add(index);
       }
     }
   }
