@@ -172,9 +172,8 @@ public final class FeedTranslator {
               PolicyEntry.newBuilder()
                   .setSetting(RETENTION_SETTING)
                   .setValue(Long.toString(firstIndex)));
-      case Payload.Recovery(long lastKeptIndex, long movedCount) ->
-          entry.setRecovery(
-              RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex).setMovedCount(movedCount));
+      case Payload.Recovery(long lastKeptIndex, _) ->
+          entry.setRecovery(RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex));
       case Payload.PolicyChange change ->
           entry.setPolicy(formatSettings(Map.of(change.setting(), change.value())));
       case Payload.InitialSettings initial -> entry.setPolicy(formatSettings(initial.values()));

@@ -1,10 +1,12 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.api.WriteIdentity;
-import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.checker.Operation;
+import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.log.Payload;
+import io.sunlog.server.translation.FeedTranslator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class MovedWrites {
   private final Map<WriteIdentity, Request> requests = new HashMap<>();
 
-  MovedWrites(List<LogEntry> feed) {
+  MovedWrites(List<AppliedEntry> records, FeedTranslator translator) {
     long lastMovedIndex = 0;
-    for (LogEntry entry : feed) {
-      if (entry.hasRecovery()) {
-        lastMovedIndex = entry.getIndex() + entry.getRecovery().getMovedCount();
-      } else if (entry.hasWrite() && entry.getIndex() <= lastMovedIndex) {
-        WriteEntry write = entry.getWrite();
+    for (AppliedEntry record : records) {
+      long index = record.entry().getIndex();
+      if (record.entry().decodePayload() instanceof Payload.Recovery recovery) {
+        lastMovedIndex = index + recovery.movedCount();
+      } else if (index <= lastMovedIndex && translator.translateEntry(record).hasWrite()) {
+        WriteEntry write = translator.translateEntry(record).getWrite();
         requests.put(
             new WriteIdentity(write.getClientId(), write.getSequence(), 0), write.getRequest());
       }
