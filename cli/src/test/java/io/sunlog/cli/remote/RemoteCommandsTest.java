@@ -172,10 +172,13 @@ class RemoteCommandsTest {
   }
 
   @Test
-  void logOpensTheFeedAlthoughOneReplicaHasCompactedFrom() {
-    responses.add("outcome: OUTCOME_INVALID reason: 'log_compacted'");
+  void logReportsTheCompactionThatOneReplicaAnswers() {
+    responses.add("outcome: OUTCOME_INVALID reason: 'log_compacted' log_page { next_index: 9 }");
 
-    assertThat(executeCommand("log --from 1").output()).hasLineCount(2);
+    Execution execution = executeCommand("log --from 1");
+
+    assertThat(execution.exitCode()).isNotZero();
+    assertThat(execution.error()).contains("log_compacted", "--from 9 prints the remaining");
   }
 
   @ParameterizedTest
