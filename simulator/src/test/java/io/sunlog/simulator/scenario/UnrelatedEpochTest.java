@@ -172,6 +172,22 @@ class UnrelatedEpochTest extends Scenario {
   }
 
   @Test
+  void dataThatHasLostItsEpochIsFenced() throws IOException {
+    startClusterWithSnapshots();
+    SimulatedReplica replica = getReplica(LONDON_1);
+    replica.killProcess();
+    RestoredClusterTest.deleteLog(replica);
+    replica.getFileSystem().deleteFile("epoch");
+    cluster.runFor(ofSeconds(1));
+
+    replica.expectFailure();
+    replica.startProcess();
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(replica.getStopReason()).contains("fenced", "has lost the record of its epoch");
+  }
+
+  @Test
   void emptyDisksDoNotGiveAStaleDirectoryAMajority() {
     startCluster();
     int[] empty = {TOKYO_1, TOKYO_2, SEOUL, LONDON_2};
