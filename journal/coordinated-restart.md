@@ -48,11 +48,12 @@ just before its stop is therefore not recognised, as it was not by that release'
 ## Old programs
 
 The Java client of 30b2e9ac read the inventory and the whole feed on all three transports, and its checkout, arena and compiled counters examples ran unchanged.
-Its `sunlog log` did not: its printer fails on any unknown field, and each new log has a `policy` entry with one.
+Its `sunlog log` did not: its printer fails on any unknown field, and each new log had a `policy` entry with one. The feed therefore gained no field.
+Its `sunlog status --json` still fails in that way.
 
 ## The pause
 
 `tools/upgrade/check_restart.py` ran from 30b2e9ac with 18 writers, on three cores of a busy machine. With 3 replicas the longest gap was 8.1 s: 1.4 s for the stop,
 and the rest mostly for the JVMs, which started without a class archive while they trained one. With the archive created in advance it was 4.5 s,
 so the procedure has that step. With 9 replicas on the same three cores, at a load average of 85 on 32 cores, it was 18.9 s, which misses the
-target of 10 s. From e15b2a44, 3 replicas paused for 5.5 s. No run lost or repeated an order.
+target of 10 s. From e15b2a44, 3 replicas paused for 5.5 s. A last run with 3 replicas took 6.3 s. No run lost or repeated an order.
