@@ -11,3 +11,10 @@ An independent tester of the rollback fixes (a model) found it on real processes
 ## Rerun
 
 `clocks/reverted_leader_after_rolling_restart.py` passed once.
+
+## The predecessor's fork stopped the successor
+
+With other timing, the test's case of 60 orders failed: the reverted leader's heartbeat arrived first, with a longer log of the same term, and its intact successor stopped as reverted.
+Checking the sender's mark first did not help, because the fork had raised that mark. A heartbeat is now no evidence if its sender claims to lead the term, but has not committed this leader's first entry. The planted bug is `predecessors-fork-stops-leader`.
+
+By reasoning, a predecessor that has stepped down with such a fork can still stop its successor, which then restarts and rejoins. It looks like a follower that holds lost entries, so ignoring it could lose a write. That case has no test.

@@ -51,11 +51,17 @@ public final class OwnEntries implements LogListener {
   }
 
   /** Returns whether {@code heartbeat} shows an own entry or commit that this start has lost. */
-  boolean isContradictedBy(Message.Heartbeat heartbeat) {
+  boolean isContradictedBy(int sender, Message.Heartbeat heartbeat) {
     LogPosition lastPosition = log.getLastPosition();
     if (firstIndex == NO_INDEX
         || endsWithHandoff
         || heartbeat.lastPosition().term() != lastPosition.term()) {
+      return false;
+    }
+    // A successor knows that this leadership's first entry is committed, so this is a predecessor.
+    if (heartbeat.monitoring().leader() == sender
+        && heartbeat.term() == lastPosition.term()
+        && heartbeat.monitoring().commitIndex() < firstIndex) {
       return false;
     }
     // A flagged peer can have lost the later term in which it learned its commit index.

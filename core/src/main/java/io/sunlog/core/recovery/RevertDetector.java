@@ -149,7 +149,7 @@ public final class RevertDetector implements LogListener {
    * That needs only the sender's disk, and a restarted peer's other messages follow a heartbeat.
    */
   public boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
-    if (!recovery.getOwnEntries().isContradictedBy(heartbeat)) {
+    if (!recovery.getOwnEntries().isContradictedBy(sender, heartbeat)) {
       return true;
     }
     recovery.stopAsReverted(
