@@ -32,7 +32,7 @@ def run_test():
         cluster.wait_until_ready()
         time.sleep(3)
         require_condition(cluster.find_leader() == LEADER, "the leader has changed")
-        cluster.inject_link_fault("isolate", *HOLDERS)
+        isolate_holders(cluster)
         order = sell_seat(client)
         cluster.kill_replicas(*HOLDERS)
         heal_links(cluster)

@@ -11,8 +11,8 @@ from rollback import *
 def run_test():
     with Cluster(["controller=false"]) as cluster:
         client = prepare_event(cluster)
-        snapshot = VolumeSnapshot(cluster, REVERTED_HOLDER)
-        cluster.inject_link_fault("isolate", *HOLDERS)
+        snapshot = take_unexposed_snapshot(cluster)
+        isolate_holders(cluster)
         order = sell_seat(client)
         cluster.kill_replicas(*HOLDERS)
         heal_links(cluster)

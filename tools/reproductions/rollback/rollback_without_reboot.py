@@ -56,10 +56,11 @@ def run_file_damage(cluster):
     client = prepare_event(cluster)
     directory, copy = cluster.get_data_directory(REVERTED_HOLDER), cluster.root / "copy"
     file_ids = (directory / "file-ids").read_bytes()
-    cluster.inject_link_fault("isolate", *HOLDERS)
+    cluster.inject_link_fault("cut", REVERTED_HOLDER, "--peers", ",".join(OTHERS))
     client.order_seat(1, "earlier")
     wait_until(lambda: (directory / "file-ids").read_bytes() != file_ids, 2, "a new file-ids", 0.005)
     shutil.copytree(directory, copy)
+    isolate_holders(cluster)
     order = sell_seat(client)
     cluster.kill_replicas(*HOLDERS)
     if IS_CONTROL:

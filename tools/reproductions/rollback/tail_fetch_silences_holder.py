@@ -19,9 +19,8 @@ def run_test():
             client = prepare_event(cluster)
             writers = [] if IS_CONTROL else [Client(cluster, LEADER) for _ in range(TAIL_KIB // 64)]
             time.sleep(2)
-            snapshot = VolumeSnapshot(cluster, REVERTED_HOLDER)
-            cluster.inject_link_fault("cut", SECOND_HOLDER, "--peers", REVERTED_HOLDER)
-            cluster.inject_link_fault("isolate", *HOLDERS)
+            snapshot = take_unexposed_snapshot(cluster)
+            isolate_holders(cluster)
             with ThreadPoolExecutor(64) as executor:
                 list(executor.map(lambda writer: writer.append_record(65536), writers))
             order = sell_seat(client)
