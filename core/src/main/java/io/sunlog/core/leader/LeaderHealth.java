@@ -108,7 +108,9 @@ final class LeaderHealth {
   /** Returns whether a replication quorum replies in time, but too few other replicas do. */
   boolean lacksOnlyWitnesses() {
     PeerTable peers = local.peers();
+    // The predecessor's last heartbeat can be from before it lost its own witnesses.
     return hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)
+        && sinceStart.hasElapsed(2 * Timeouts.HEARTBEAT_INTERVAL_NANOS)
         && isBootstrapComplete()
         && 1
                 + peers.countPeers(

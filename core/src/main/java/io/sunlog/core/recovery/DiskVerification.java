@@ -28,7 +28,7 @@ final class DiskVerification {
   private final Metadata metadata;
   private final VerificationClock clock;
 
-  /** Whether the wait for holders has no timeout. */
+  /** Whether the wait for holders ends only while {@code e} peers with reliable disks reply. */
   private final boolean strict;
 
   /** For each peer, the time of its last reply or transfer progress on {@link #clock}. */
@@ -99,7 +99,7 @@ final class DiskVerification {
       return true;
     }
     int requiredCount =
-        context.getMembership().getElectionQuorum() - (hasHolderWaitEnded() ? 1 : 0);
+        context.getMembership().getElectionQuorum() - (!strict && hasHolderWaitEnded() ? 1 : 0);
     return !metadata.isCopied()
         && clock.getElapsedNanos() >= ALL_PEERS_TIMEOUT_NANOS
         && ReplicaSets.countMembers(reliablePeers) >= requiredCount;
@@ -165,7 +165,10 @@ final class DiskVerification {
   }
 
   private boolean hasHolderWaitEnded() {
-    return !strict && clock.getElapsedNanos() >= HOLDER_TIMEOUT_NANOS;
+    int reliableCount =
+        local.peers().countPeers(peer -> local.peers().hasReliableDisk(peer) && isReplying(peer));
+    return clock.getElapsedNanos() >= HOLDER_TIMEOUT_NANOS
+        && (!strict || reliableCount >= context.getMembership().getElectionQuorum());
   }
 
   private boolean areAllPeersReplying() {

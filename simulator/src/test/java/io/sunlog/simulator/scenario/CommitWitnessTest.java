@@ -198,6 +198,25 @@ class CommitWitnessTest extends RollbackScenario {
     healAndCheckHistory();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {550, 750, 950})
+  void leadershipDoesNotAlternateBetweenReplicasWithoutWitnesses(int delayMillis) {
+    startCluster();
+    startRecordLoad(TOKYO_2, ofMillis(50), 100);
+
+    for (int witness : WITNESSES) {
+      for (int holder : new int[] {TOKYO_1, TOKYO_2, SEOUL}) {
+        network.delayOneWay(witness, holder, ofMillis(delayMillis));
+        network.delayOneWay(holder, witness, ofMillis(delayMillis));
+      }
+    }
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(HANDOFF_COMPLETED)).hasSizeLessThanOrEqualTo(1);
+    assertLoadSucceeded(ofMillis(3L * delayMillis));
+    healAndCheckHistory();
+  }
+
   @Test
   void leaderWhoseThirdPeerHasAHungDiskIsReplaced() {
     startCluster();

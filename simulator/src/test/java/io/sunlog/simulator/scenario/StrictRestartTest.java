@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares {@code strict_restart} with the default, and with a minimum replication quorum of 4. */
 class StrictRestartTest extends CrashedHoldersScenario {
@@ -96,6 +97,54 @@ class StrictRestartTest extends CrashedHoldersScenario {
       cluster.runFor(ofSeconds(10));
       getReplica(SEOUL).restartProcess();
     }
+
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertSaleSurvives();
+  }
+
+  @ParameterizedTest(name = "the ninth returns with an empty disk: {0}")
+  @ValueSource(booleans = {false, true})
+  void eightReplicasGiveUpAnUncommittedEntryOfTheNinth(boolean ninthReturns) {
+    builder.setStrictRestart(true);
+    startCluster();
+    network.isolateReplicas(TOKYO_1, TOKYO_2);
+    getReplica(TOKYO_1).hangDisk();
+    submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofMillis(50));
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    getReplica(TOKYO_1).cancelDiskFaults();
+    getReplica(TOKYO_1).repairDiskSpeed();
+    network.healAllLinks();
+    network.dropMessages(hasType(Message.VoteRequest.class));
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    pollUntil("the promotions", () -> getReporters(DISK_VOUCHED_FOR).size() == REPLICA_COUNT);
+    assertThat(cluster.getStatus(TOKYO_2).lastIndex())
+        .isGreaterThan(cluster.getStatus(TOKYO_1).lastIndex());
+
+    getReplica(TOKYO_2).wipeDisk();
+    network.releaseAllRules();
+    if (ninthReturns) {
+      getReplica(TOKYO_2).startProcess();
+    }
+
+    assertWritesResume(getReplicasExcept(TOKYO_2));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void holderWithAnEmptyDiskIsNotTheEighthReplica() {
+    builder.setStrictRestart(true);
+    startCluster();
+    sellSeatAndKillHolders();
+    getReplica(SEOUL).rollBackDisk(backup);
+    network.dropMessages(hasType(Message.VoteRequest.class));
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    pollUntil("the promotion", () -> getReporters(DISK_VOUCHED_FOR).contains(SEOUL));
+
+    getReplica(TOKYO_2).wipeDisk();
+    network.releaseAllRules();
+    getReplica(TOKYO_2).startProcess();
+    cluster.runFor(ofSeconds(15));
 
     assertThat(getEvents(ELECTION_WON)).isEmpty();
     assertSaleSurvives();
