@@ -9,6 +9,7 @@ import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.Payload.ClusterVersion;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Digests;
 import io.sunlog.core.support.Versions;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
@@ -252,7 +253,7 @@ public final class BackupFile {
    */
   private static byte[] copyRange(
       InputStream input, long startOffset, long endOffset, OutputStream output) throws IOException {
-    MessageDigest digest = BackupFormat.createDigest();
+    MessageDigest digest = Digests.createSha256();
     digest.update(input.readNBytes(Math.toIntExact(startOffset)));
     long remainingBytes = endOffset - startOffset;
     byte[] buffer = new byte[BackupFormat.BUFFER_BYTES];

@@ -3,13 +3,11 @@ package io.sunlog.node;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Digests;
 import io.sunlog.core.support.Versions;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +33,6 @@ final class BackupFormat {
   private static final AppliedEntry.Disposition[] DISPOSITIONS = AppliedEntry.Disposition.values();
 
   private BackupFormat() {}
-
-  static MessageDigest createDigest() {
-    return Digests.createSha256();
-  }
 
   static void writeMembership(DataOutputStream output, Membership membership) throws IOException {
     output.writeByte(membership.getReplicaCount());

@@ -3,6 +3,7 @@ package io.sunlog.node;
 import io.sunlog.core.execution.LostIndexes;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.support.Digests;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,7 +25,7 @@ public final class BackupWriter {
   }
 
   private final OutputStream output;
-  private final MessageDigest digest = BackupFormat.createDigest();
+  private final MessageDigest digest = Digests.createSha256();
   private final DataOutputStream content;
   private final CountingOutputStream counter;
   private final long lastIndex;

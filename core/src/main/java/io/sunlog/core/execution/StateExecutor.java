@@ -49,13 +49,8 @@ public final class StateExecutor {
     logTimeMillis = prefix.logTimeMillis();
   }
 
-  /** Applies the next committed entry. {@code recipients} is null unless a client waits here. */
-  public FeedRecord applyEntry(LogEntry entry, @Nullable PendingResults recipients) {
-    return Objects.requireNonNull(
-        applyEntry(entry, recipients, new ExecutionTimer(null), Integer.MAX_VALUE));
-  }
-
   /**
+   * Applies the next committed entry. {@code recipients} is null unless a client waits here.
    * Returns null if the slice of {@code timer} ends first, and a record of a part of {@code entry}
    * once its results have {@code maxResultBytes}. The next call must then be the same.
    */

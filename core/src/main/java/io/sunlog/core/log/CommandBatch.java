@@ -119,16 +119,6 @@ public final class CommandBatch {
             array, scopesOffset + Long.BYTES * Objects.checkIndex(slot, scopeCount));
   }
 
-  /** Returns whether a command has {@code scope}, or the scopes are unknown. */
-  public boolean mayContainScope(long scope) {
-    for (int slot = 0; slot < scopeCount; slot++) {
-      if (getScope(slot) == scope) {
-        return true;
-      }
-    }
-    return scopeCount == 0;
-  }
-
   /** Returns the array that ends with this batch. The caller must not modify it. */
   public byte[] getArray() {
     return array;

@@ -146,11 +146,7 @@ public sealed interface Message {
       @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long leaseNanos,
       @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] renewedGrants,
       long unreachableLogTimeMillis)
-      implements Message {
-    public DiskMark knownMark() {
-      return disk.knownMark();
-    }
-  }
+      implements Message {}
 
   /**
    * Asks for a vote in {@code term}.

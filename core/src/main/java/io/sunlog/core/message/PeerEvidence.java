@@ -2,10 +2,9 @@ package io.sunlog.core.message;
 
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.support.Digests;
 import io.sunlog.core.support.Wire;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /**
@@ -26,12 +25,8 @@ public record PeerEvidence(
   /** The first 64 bits of the SHA-256 of the entry that contains {@code position}. */
   public record EntryDigest(LogPosition position, @Wire.Fixed long digest) {
     public static EntryDigest computeDigest(LogPosition position, LogEntry entry) {
-      try {
-        byte[] hash = MessageDigest.getInstance("SHA-256").digest(entry.getEncoded());
-        return new EntryDigest(position, ByteBuffer.wrap(hash).getLong());
-      } catch (NoSuchAlgorithmException e) {
-        throw new IllegalStateException("this Java runtime has no SHA-256", e);
-      }
+      byte[] hash = Digests.createSha256().digest(entry.getEncoded());
+      return new EntryDigest(position, ByteBuffer.wrap(hash).getLong());
     }
   }
 }

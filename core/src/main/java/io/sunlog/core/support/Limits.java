@@ -113,7 +113,6 @@ public record Limits(
     private long snapshotIntervalBytes = SNAPSHOT_INTERVAL_SECONDS * DESIGN_LOG_BYTES_PER_SECOND;
     private int snapshotChunkBytes = 512 << 10;
     private int busyExecutionPercent = DEFAULT_BUSY_EXECUTION_PERCENT;
-    private long heapBytes = UNKNOWN_HEAP;
 
     public Builder setSessionWindow(int sessionWindow) {
       this.sessionWindow = sessionWindow;
@@ -165,11 +164,6 @@ public record Limits(
       return this;
     }
 
-    public Builder setHeapBytes(long heapBytes) {
-      this.heapBytes = heapBytes;
-      return this;
-    }
-
     public Limits build() {
       return new Limits(
           sessionWindow,
@@ -182,7 +176,7 @@ public record Limits(
           snapshotIntervalBytes,
           snapshotChunkBytes,
           busyExecutionPercent,
-          heapBytes);
+          UNKNOWN_HEAP);
     }
   }
 }

@@ -14,9 +14,4 @@ public record Plan(
     int replicationQuorum,
     int quorumReaders,
     List<GrantRequest> newGrants,
-    List<Long> revokedGrants) {
-  /** Creates a plan that leaves the grants as they are. */
-  public Plan(int leader, int replicationQuorum, int quorumReaders) {
-    this(leader, replicationQuorum, quorumReaders, List.of(), List.of());
-  }
-}
+    List<Long> revokedGrants) {}

@@ -24,16 +24,13 @@ final class AbsentIndexFile {
             .limit(MAX_RANGE_COUNT)
             .flatMapToLong(range -> LongStream.of(range.first(), range.last()))
             .toArray();
-    try (TemporaryFile file = new TemporaryFile(fileSystem, NAME)) {
-      file.appendBytes(FileKind.ABSENT_INDEXES.encodeHeader(fields));
-      file.publishAs(NAME);
-    }
+    TemporaryFile.publishFile(fileSystem, NAME, FileKind.ABSENT_INDEXES.encodeHeader(fields));
   }
 
   /** Returns no indexes if the file is missing or corrupt. */
   static IndexSet readIndexes(FileSystem fileSystem) throws IOException {
-    try (FileSystem.File file = fileSystem.openFile(NAME)) {
-      ByteBuffer fields = FileKind.ABSENT_INDEXES.readHeader(file, fileSystem.getPath(NAME));
+    try {
+      ByteBuffer fields = FileKind.ABSENT_INDEXES.readHeader(fileSystem, NAME);
       List<IndexSet.Range> ranges = new ArrayList<>();
       while (fields != null && fields.remaining() >= 2 * Long.BYTES) {
         ranges.add(new IndexSet.Range(fields.getLong(), fields.getLong()));

@@ -49,18 +49,12 @@ final class CopyDetector {
 
   /** Returns the end of the log in the existing file, or null if that is corrupt. */
   static LogWriter.@Nullable Tail readRecordedTail(FileSystem fileSystem) throws IOException {
-    ByteBuffer fields = readFields(fileSystem);
+    ByteBuffer fields = FileKind.FILE_IDS.readHeader(fileSystem, NAME);
     if (fields == null) {
       return null;
     }
     fields.position(fields.position() + 2 * Long.BYTES);
     return new LogWriter.Tail(fields.getLong(), fields.getLong());
-  }
-
-  private static @Nullable ByteBuffer readFields(FileSystem fileSystem) throws IOException {
-    try (FileSystem.File file = fileSystem.openFile(NAME)) {
-      return FileKind.FILE_IDS.readHeader(file, fileSystem.getPath(NAME));
-    }
   }
 
   /** Returns what shows that the directory is a copy, or null. */
@@ -112,7 +106,7 @@ final class CopyDetector {
 
   private @Nullable String compareFiles(List<String> names, LogWriter.Tail tail)
       throws IOException {
-    ByteBuffer fields = readFields(fileSystem);
+    ByteBuffer fields = FileKind.FILE_IDS.readHeader(fileSystem, NAME);
     if (fields == null) {
       return fileSystem.getPath(NAME) + " is corrupt at offset 0";
     }

@@ -274,13 +274,8 @@ public final class DirectoryInspector implements Closeable {
   /** Verifies the files that consist of a header, if they exist. */
   private void verifyHeaders(FileKind... kinds) throws IOException {
     for (FileKind kind : kinds) {
-      if (names.contains(kind.getName())) {
-        String path = fileSystem.getPath(kind.getName());
-        try (FileSystem.File file = fileSystem.openFile(kind.getName())) {
-          if (kind.readHeader(file, path) == null) {
-            damage.add(path + " is corrupt at offset 0");
-          }
-        }
+      if (names.contains(kind.getName()) && kind.readHeader(fileSystem, kind.getName()) == null) {
+        damage.add(fileSystem.getPath(kind.getName()) + " is corrupt at offset 0");
       }
     }
   }
@@ -305,12 +300,9 @@ public final class DirectoryInspector implements Closeable {
       return new DirectoryRecords(fileSystem, identity).computeFingerprint();
     }
     for (long segment : FileKind.LOG.findNumbers(names)) {
-      String name = FileKind.LOG.getName(segment);
-      try (FileSystem.File file = fileSystem.openFile(name)) {
-        ByteBuffer fields = FileKind.LOG.readHeader(file, fileSystem.getPath(name));
-        if (fields != null) {
-          return (int) fields.getLong(fields.position() + 2 * Long.BYTES);
-        }
+      ByteBuffer fields = FileKind.LOG.readHeader(fileSystem, FileKind.LOG.getName(segment));
+      if (fields != null) {
+        return (int) fields.getLong(fields.position() + 2 * Long.BYTES);
       }
     }
     return 0;
@@ -481,15 +473,8 @@ public final class DirectoryInspector implements Closeable {
   }
 
   private boolean hasVersion1Identity() throws IOException {
-    String name = FileKind.IDENTITY.getName();
-    if (!names.contains(name)) {
-      return false;
-    }
-    String path = fileSystem.getPath(name);
-    try (FileSystem.File file = fileSystem.openFile(name)) {
-      FileKind.Header header = FileKind.IDENTITY.readVersionedHeader(file, path);
-      return header != null && header.version() == FileKind.MIN_FORMAT_VERSION;
-    }
+    return names.contains(FileKind.IDENTITY.getName())
+        && DirectoryRecords.readIdentityVersion(fileSystem) == FileKind.MIN_FORMAT_VERSION;
   }
 
   /** Records after {@code snapshotIndex} were not synced, so an invalid one there is no damage. */

@@ -78,7 +78,7 @@ final class DirectoryRecords {
   }
 
   /** Returns the format version of the existing identity file, or 0 if the file is corrupt. */
-  int readIdentityVersion() throws IOException {
+  static int readIdentityVersion(FileSystem fileSystem) throws IOException {
     String name = FileKind.IDENTITY.getName();
     try (FileSystem.File file = fileSystem.openFile(name)) {
       FileKind.Header header =
@@ -129,16 +129,11 @@ final class DirectoryRecords {
 
   private static @Nullable String readText(FileSystem fileSystem, FileKind kind)
       throws IOException {
-    try (FileSystem.File file = fileSystem.openFile(kind.getName())) {
-      ByteBuffer fields = kind.readHeader(file, fileSystem.getPath(kind.getName()));
-      return fields == null ? null : UTF_8.decode(fields).toString();
-    }
+    ByteBuffer fields = kind.readHeader(fileSystem, kind.getName());
+    return fields == null ? null : UTF_8.decode(fields).toString();
   }
 
   private void writeText(FileKind kind, String text) throws IOException {
-    try (TemporaryFile file = new TemporaryFile(fileSystem, kind.getName())) {
-      file.appendBytes(kind.encodeHeader(text.getBytes(UTF_8)));
-      file.publishAs(kind.getName());
-    }
+    TemporaryFile.publishFile(fileSystem, kind.getName(), kind.encodeHeader(text.getBytes(UTF_8)));
   }
 }

@@ -58,7 +58,7 @@ final class DirectoryRecovery {
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
     boolean onlyShortened =
         log.isOnlyShortened() && findings.size() == 1 && !names.contains(FileKind.DAMAGE.getName());
-    int version = identityValid ? records.readIdentityVersion() : 0;
+    int version = identityValid ? DirectoryRecords.readIdentityVersion(fileSystem) : 0;
     CopyDetector copyDetector =
         new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
 

@@ -4,7 +4,6 @@ import io.sunlog.core.log.Epoch;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 
 /** Stores a copy of the metadata's epoch that outlasts the loss of the log segments. */
 final class EpochFile {
@@ -20,13 +19,10 @@ final class EpochFile {
 
   /** Returns {@link Epoch#NONE} if the file is missing, unreadable or corrupt. */
   static Epoch readEpoch(FileSystem fileSystem) throws IOException {
-    try (FeedFile file = new FeedFile(fileSystem, NAME)) {
-      ByteBuffer fields = FileKind.EPOCH.readHeader(file, fileSystem.getPath(NAME));
+    try {
+      ByteBuffer fields = FileKind.EPOCH.readOptionalHeader(fileSystem);
       return fields == null ? Epoch.NONE : Epoch.readFrom(fields);
-    } catch (NoSuchFileException
-        | FileKind.VersionException
-        | BufferUnderflowException
-        | IllegalArgumentException _) {
+    } catch (FileKind.VersionException | BufferUnderflowException | IllegalArgumentException _) {
       return Epoch.NONE;
     }
   }
@@ -35,10 +31,7 @@ final class EpochFile {
     if (epoch.isNone() || epoch.equals(storedEpoch)) {
       return;
     }
-    try (TemporaryFile file = new TemporaryFile(fileSystem, NAME)) {
-      file.appendBytes(FileKind.EPOCH.encodeHeader(epoch.toBytes()));
-      file.publishAs(NAME);
-    }
+    TemporaryFile.publishFile(fileSystem, NAME, FileKind.EPOCH.encodeHeader(epoch.toBytes()));
     storedEpoch = epoch;
   }
 }

@@ -168,10 +168,8 @@ final class ExternalWatermark implements Closeable {
     } catch (NoSuchFileException _) {
       close();
       sequence = 0;
-      try (TemporaryFile created = new TemporaryFile(directory, name)) {
-        created.appendBytes(encodeSlot(log, Objects.requireNonNull(log.getMetadata())));
-        created.publishAs(name);
-      }
+      TemporaryFile.publishFile(
+          directory, name, encodeSlot(log, Objects.requireNonNull(log.getMetadata())));
       file = directory.openFile(name);
     }
   }

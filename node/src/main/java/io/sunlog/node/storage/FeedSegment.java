@@ -268,6 +268,8 @@ final class FeedSegment {
     private long nextOffset;
     private long indexedOffset;
     private long lastTerm;
+
+    /** Whether the next record was needed, but is missing or invalid. */
     private boolean blocked;
 
     /** The record at {@link #nextIndex}, if it has been read. */
@@ -294,11 +296,6 @@ final class FeedSegment {
     /** Returns the term of the last record that was passed, or 0. */
     long getLastTerm() {
       return lastTerm;
-    }
-
-    /** Returns whether the next record was needed, but is missing or invalid. */
-    boolean isBlocked() {
-      return blocked;
     }
 
     /**

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import io.sunlog.core.support.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -108,6 +109,22 @@ enum FileKind {
     header.putInt(magic).putInt(version).put(fields);
     Records.endRecord(header, start);
     return header.flip();
+  }
+
+  /** As {@link #readHeader(FileSystem.File, String)}, for the existing file {@code name}. */
+  @Nullable ByteBuffer readHeader(FileSystem fileSystem, String name) throws IOException {
+    try (FileSystem.File file = fileSystem.openFile(name)) {
+      return readHeader(file, fileSystem.getPath(name));
+    }
+  }
+
+  /** Returns the fields in a kind's only file, or null if it is missing, unreadable or corrupt. */
+  @Nullable ByteBuffer readOptionalHeader(FileSystem fileSystem) throws IOException {
+    try (FeedFile file = new FeedFile(fileSystem, prefix)) {
+      return readHeader(file, fileSystem.getPath(prefix));
+    } catch (NoSuchFileException _) {
+      return null;
+    }
   }
 
   /** Returns the fields of the header of {@code file}, or null if the header is corrupt. */

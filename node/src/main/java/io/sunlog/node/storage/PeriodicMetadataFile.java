@@ -1,6 +1,5 @@
 package io.sunlog.node.storage;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -14,23 +13,20 @@ import org.jspecify.annotations.Nullable;
  * its write's number, the log's metadata that it replaces, and the new metadata. The file's loss
  * lowers the disk counter like a rollback, which the peers expose.
  */
-final class PeriodicMetadataFile implements Closeable {
+final class PeriodicMetadataFile extends RecordFile {
   private static final String NAME = "periodic-metadata";
   private static final int SLOT_COUNT = 2;
 
   /** Has room for two of the largest metadata, and shares no page with the other slot. */
   private static final int SLOT_BYTES = 8 << 10;
 
-  private final FileSystem fileSystem;
-  private final ByteBuffer record = ByteBuffer.allocate(SLOT_BYTES);
-  private FileSystem.@Nullable File file;
   private long lastWriteNumber;
 
   /** The number of the write that {@link #readMetadata} has returned, or 0. */
   private long newestNumber;
 
   PeriodicMetadataFile(FileSystem fileSystem) {
-    this.fileSystem = fileSystem;
+    super(fileSystem, NAME, SLOT_BYTES);
   }
 
   /**
@@ -89,29 +85,17 @@ final class PeriodicMetadataFile implements Closeable {
 
   private void writeSlot(long writeNumber, byte[] loggedMetadata, byte[] metadata)
       throws IOException {
-    if (file == null) {
-      file = openOrCreateFile();
+    boolean opened = isOpen();
+    FileSystem.File file = openFile();
+    if (!opened) {
       fileSystem.syncDirectory();
     }
-    int start = Records.beginRecord(record.clear());
-    record.putLong(writeNumber).putInt(loggedMetadata.length).put(loggedMetadata).put(metadata);
-    Records.endRecord(record, start);
-    file.write(record.flip(), writeNumber % SLOT_COUNT * SLOT_BYTES);
+    beginRecord()
+        .putLong(writeNumber)
+        .putInt(loggedMetadata.length)
+        .put(loggedMetadata)
+        .put(metadata);
+    writeRecord(writeNumber % SLOT_COUNT * SLOT_BYTES);
     file.sync();
-  }
-
-  private FileSystem.File openOrCreateFile() throws IOException {
-    try {
-      return fileSystem.openFile(NAME);
-    } catch (NoSuchFileException _) {
-      return fileSystem.createFile(NAME);
-    }
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (file != null) {
-      file.close();
-    }
   }
 }

@@ -2,7 +2,6 @@ package io.sunlog.node.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 
 /** Reads the first feed index that the retention of a directory of version 3 had not deleted. */
 final class RetainedIndexFile {
@@ -12,10 +11,10 @@ final class RetainedIndexFile {
 
   /** Returns 1 if the file is missing, unreadable or corrupt. */
   static long readIndex(FileSystem fileSystem) throws IOException {
-    try (FeedFile file = new FeedFile(fileSystem, NAME)) {
-      ByteBuffer fields = FileKind.RETAINED_INDEX.readHeader(file, fileSystem.getPath(NAME));
+    try {
+      ByteBuffer fields = FileKind.RETAINED_INDEX.readOptionalHeader(fileSystem);
       return fields == null ? 1 : Math.max(1, fields.getLong());
-    } catch (NoSuchFileException | FileKind.VersionException _) {
+    } catch (FileKind.VersionException _) {
       return 1;
     }
   }

@@ -63,10 +63,6 @@ final class SnapshotInput extends InputStream {
 
   @Override
   public void close() throws IOException {
-    closeFiles();
-  }
-
-  private void closeFiles() throws IOException {
     for (FileSystem.File file : openFiles.values()) {
       file.close();
     }
@@ -92,7 +88,7 @@ final class SnapshotInput extends InputStream {
     FileSystem.File file = openFiles.get(data.number());
     if (file == null) {
       if (openFiles.size() == MAX_OPEN_FILES) {
-        closeFiles();
+        close();
       }
       file = fileSystem.openFile(name);
       openFiles.put(data.number(), file);

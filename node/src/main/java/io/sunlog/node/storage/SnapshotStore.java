@@ -197,10 +197,7 @@ final class SnapshotStore implements Closeable {
   }
 
   private synchronized void publishManifest(SnapshotManifest manifest) throws IOException {
-    try (TemporaryFile file = new TemporaryFile(fileSystem, manifest.getName())) {
-      file.appendBytes(manifest.encodeFile());
-      file.publishAs(manifest.getName());
-    }
+    TemporaryFile.publishFile(fileSystem, manifest.getName(), manifest.encodeFile());
     manifests.put(manifest.getPosition().index(), manifest);
   }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the name of the state machine whose commands and snapshots a data directory holds. */
@@ -32,18 +31,12 @@ public final class StateMachineFile {
     if (name == null || name.equals(readStoredName(fileSystem))) {
       return;
     }
-    try (TemporaryFile file = new TemporaryFile(fileSystem, NAME)) {
-      file.appendBytes(FileKind.STATE_MACHINE.encodeHeader(name.getBytes(UTF_8)));
-      file.publishAs(NAME);
-    }
+    TemporaryFile.publishFile(
+        fileSystem, NAME, FileKind.STATE_MACHINE.encodeHeader(name.getBytes(UTF_8)));
   }
 
   private static @Nullable String readStoredName(FileSystem fileSystem) throws IOException {
-    try (FeedFile file = new FeedFile(fileSystem, NAME)) {
-      ByteBuffer fields = FileKind.STATE_MACHINE.readHeader(file, fileSystem.getPath(NAME));
-      return fields == null ? null : UTF_8.decode(fields).toString();
-    } catch (NoSuchFileException _) {
-      return null;
-    }
+    ByteBuffer fields = FileKind.STATE_MACHINE.readOptionalHeader(fileSystem);
+    return fields == null ? null : UTF_8.decode(fields).toString();
   }
 }

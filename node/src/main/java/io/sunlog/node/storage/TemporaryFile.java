@@ -23,6 +23,15 @@ final class TemporaryFile implements Closeable {
     this.file = fileSystem.createFile(name);
   }
 
+  /** Replaces the file {@code name} durably with one that holds {@code content}. */
+  static void publishFile(FileSystem fileSystem, String name, ByteBuffer content)
+      throws IOException {
+    try (TemporaryFile file = new TemporaryFile(fileSystem, name)) {
+      file.appendBytes(content);
+      file.publishAs(name);
+    }
+  }
+
   String getName() {
     return name;
   }

@@ -53,33 +53,6 @@ record Handshake(
   private static final int MAX_BODY_BYTES = 4096;
   private static final List<Lane> LANES = List.of(Lane.values());
 
-  /** Creates the handshake of a replica with a derived log id, whose address has not changed. */
-  Handshake(
-      String clusterId,
-      long membershipDigest,
-      long sessionWindow,
-      long maxSessionCount,
-      long maxSessionBytes,
-      String senderId,
-      String receiverId,
-      Lane lane,
-      long streamNumber,
-      long bootId) {
-    this(
-        clusterId,
-        LogId.deriveFrom(clusterId),
-        membershipDigest,
-        sessionWindow,
-        maxSessionCount,
-        maxSessionBytes,
-        senderId,
-        receiverId,
-        lane,
-        streamNumber,
-        bootId,
-        null);
-  }
-
   /** Returns this replica's handshake, which {@link #addressTo} completes. */
   static Handshake createLocal(TransportOptions options) {
     ReplicaOptions replica = options.replica();

@@ -127,7 +127,8 @@ public final class ProcessMonitor {
     switch (message) {
       case Message.HeartbeatReply reply -> {
         if (promotion.hasEpoch()) {
-          peerMarks.observeSentReply(Integer.numberOfTrailingZeros(recipients), reply.knownMark());
+          peerMarks.observeSentReply(
+              Integer.numberOfTrailingZeros(recipients), reply.disk().knownMark());
         }
         if (reply.withholdingNanos() > 0) {
           promotion.requireVoter("promised to withhold its vote");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.message.Lane;
 import io.sunlog.node.codec.MalformedMessageException;
 import io.sunlog.node.codec.MessageCodec;
@@ -20,7 +21,8 @@ import java.util.List;
 public final class ConnectionFuzzTarget implements FuzzTarget {
   private static final int FIRST_FRAME_INDEX = Integer.BYTES + Short.BYTES;
   private static final Handshake HANDSHAKE =
-      new Handshake("cluster", 1, 2, 3, 4, "a", "b", Lane.CONTROL, 1, 5);
+      new Handshake(
+          "cluster", LogId.deriveFrom("cluster"), 1, 2, 3, 4, "a", "b", Lane.CONTROL, 1, 5, null);
 
   private final MessageCodec codec = new MessageCodec(SampleData.REPLICA_COUNT);
 
