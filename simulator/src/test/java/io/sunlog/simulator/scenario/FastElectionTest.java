@@ -36,6 +36,10 @@ class FastElectionTest extends Scenario {
     network.dropMessages(
         isTo(TOKYO_1)
             .and(hasType(Heartbeat.class).or(hasType(FastVote.class)).or(hasType(Append.class))));
+    // A reply of the next term would end the lease, whenever a heartbeat happens to be due.
+    long term = cluster.getStatus(TOKYO_1).term();
+    network.dropMessages(
+        isTo(TOKYO_1).and(hasType(HeartbeatReply.class, reply -> reply.term() > term)));
     network.closeStreams(TOKYO_1, true);
 
     sellSeat(awaitElection(), SEAT);

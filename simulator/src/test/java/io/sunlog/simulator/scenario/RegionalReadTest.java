@@ -167,6 +167,10 @@ class RegionalReadTest extends GrantScenario {
     startRecordLoad(TOKYO_1, ofMillis(5), 4000);
     pollUntil(
         "a compaction", () -> Collections.frequency(getReporters(SNAPSHOT_SAVED), NEIGHBOR) >= 3);
+    // The leader can be the holder's source too, and keeps its log for four more snapshots.
+    pollUntil(
+        "the leader's compaction",
+        () -> Collections.frequency(getReporters(SNAPSHOT_SAVED), TOKYO_1) >= 6);
     requests.releaseMessages();
     pollUntil("an offer", () -> offers.getMatchCount() > 0);
     stopLoad();

@@ -4,6 +4,9 @@ import static io.sunlog.core.context.ProtocolEvent.CONFIGURED_SETTINGS_IGNORED;
 import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -11,12 +14,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.log.Payload;
+import io.sunlog.core.message.Message.AppendAccepted;
 import io.sunlog.core.request.Request.ChangePolicy;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +122,31 @@ class SettingsEditTest extends Scenario {
 
     assertThat(getEvents(QUORUM_CHANGE_APPENDED)).isEmpty();
     assertWritesResume(SEOUL);
+  }
+
+  /** The second leader has the initial settings in its log, and applies them after its election. */
+  @Test
+  void newLeaderDoesNotActOnItsFileBeforeItHasAppliedTheInitialSettings() {
+    startProcesses();
+    int firstLeader = awaitElection();
+    List<Envelope> appends =
+        recordMessages(
+            carriesEntry(entry -> entry.decodePayload() instanceof Payload.InitialSettings));
+    long versionIndex = cluster.getStatus(firstLeader).lastIndex();
+    network.dropMessages(
+        isTo(firstLeader)
+            .and(hasType(AppendAccepted.class, reply -> reply.matchedIndex() > versionIndex)));
+    cluster.runFor(ofSeconds(1));
+    assertThat(appends).isNotEmpty();
+    assertThat(cluster.getStatus(firstLeader).commitIndex()).isEqualTo(versionIndex);
+    getReplica(firstLeader).killProcess();
+
+    editFiles(Setting.MIN_REPLICATION_QUORUM, 6);
+    restartReplicas(getReplicasExcept(firstLeader));
+
+    TuningPolicy policy = cluster.getStatus(cluster.findLeader()).policy();
+    assertThat(policy.getValue(Setting.MIN_REPLICATION_QUORUM)).isLessThan(6);
+    assertThat(getEvents(QUORUM_CHANGE_APPENDED)).isEmpty();
   }
 
   @Test
