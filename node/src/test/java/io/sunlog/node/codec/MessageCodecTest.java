@@ -178,7 +178,7 @@ final class MessageCodecTest {
     Message reply = new Message.ProbeReply(0x0102, 300, 7, -1, new LogPosition(7, 128), 3, true);
 
     assertThat(ByteBufUtil.hexDump(encodeMessage(reply)))
-        .isEqualTo("15" + "0000000000000102" + "ac02" + "07" + "01" + "078001" + "03" + "01");
+        .isEqualTo("15" + "0000000000000102" + "d804" + "07" + "01" + "078001" + "03" + "01");
   }
 
   private static List<Message> generateMessages(int seed, int replicaCount) {
