@@ -51,7 +51,6 @@ import io.sunlog.core.message.LinkEvent;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.metrics.LatestReport;
 import io.sunlog.core.metrics.LoadMeter;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerMarks;
@@ -537,10 +536,10 @@ public final class Replica {
 
   /** A leader does not wait for a handoff if no peer could take over, as when all are stopping. */
   private void advanceDrain() {
-    PeerTable peers = local.peers();
+
     boolean holdsGrants = holder.releaseAllGrants();
     if ((holdsGrants || leaderRole.getReplicator() != null)
-        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0) {
+        && local.peers().hasConnectedPeer(Message.Heartbeat::electable)) {
       local.drain().recordResponsibility();
     }
   }

@@ -142,10 +142,7 @@ record Reporter(
         (recovery.isVoter() && !local.disk().isStalled() ? 1 : 0)
             + peers.countPeers(peers::isHealthy)
             - context.getMembership().getElectionQuorum();
-    return count < 0
-            && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0
-        ? 0
-        : count;
+    return count < 0 && peers.hasConnectedPeer(Message.Heartbeat::electable) ? 0 : count;
   }
 
   private boolean isOfferingService() {

@@ -111,7 +111,7 @@ public final class CatchUp {
    */
   public void startIfCutOffFromLeader() {
     PeerTable peers = local.peers();
-    if (peers.countPeers(peer -> peers.isConnected(peer, this::followsUnreachableLeader)) == 0) {
+    if (!peers.hasConnectedPeer(this::followsUnreachableLeader)) {
       sinceLeaderConnected.restart();
     } else if (source == Membership.NO_REPLICA
         && sinceLeaderConnected.hasElapsed(CONNECT_PERIOD_NANOS)) {
@@ -232,8 +232,7 @@ public final class CatchUp {
 
   /** Just after a start, the nearest follower may not have answered a heartbeat yet. */
   private boolean isEveryDistanceKnown() {
-    return sinceStart.hasElapsed(CONNECT_PERIOD_NANOS)
-        || local.peers().countPeers(local.peers()::isConnected) == context.getReplicaCount() - 1;
+    return sinceStart.hasElapsed(CONNECT_PERIOD_NANOS) || local.peers().areAllConnected();
   }
 
   private boolean isLeader() {

@@ -115,7 +115,7 @@ public final class LogTailExchange {
     }
     if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         || !recovery.isVoter()
-        || 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
+        || !peers.hasHealthyElectionQuorum()) {
       return false;
     }
     return recovery.needsLongerLog()

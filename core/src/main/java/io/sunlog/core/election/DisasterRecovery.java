@@ -118,13 +118,10 @@ public final class DisasterRecovery {
     IndexSet entries = IndexSet.ofRange(index, lastIndex);
     PeerTable peers = local.peers();
     int holderCount =
-        peers.countPeers(
-            peer ->
-                peers.isConnected(
-                    peer,
-                    heartbeat ->
-                        heartbeat.feed().lastIndex() >= lastIndex
-                            && heartbeat.feed().getMissing().intersectWith(entries).isEmpty()));
+        peers.countConnectedPeers(
+            heartbeat ->
+                heartbeat.feed().lastIndex() >= lastIndex
+                    && heartbeat.feed().getMissing().intersectWith(entries).isEmpty());
     return holderCount
         >= Math.min(
             context.getMembership().getMinReplicationQuorum(), context.getReplicaCount() - 1);

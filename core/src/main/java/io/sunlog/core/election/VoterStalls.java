@@ -37,7 +37,7 @@ final class VoterStalls {
       sinceQuorumLoss.restart();
     }
     sinceTick.restart();
-    if (1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
+    if (!peers.hasHealthyElectionQuorum()) {
       sinceQuorumLoss.restart();
     }
   }

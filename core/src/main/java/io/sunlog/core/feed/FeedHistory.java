@@ -100,7 +100,7 @@ public final class FeedHistory {
     remoteReads = new RemoteFeedReads(context, peerFeeds);
     fetcher = new FeedFetcher(context, peerFeeds);
     termEndFetcher = new TermEndFetcher(context, local);
-    pins = new FeedPins(context, local.peers());
+    pins = new FeedPins(context);
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
     sinceFetchProgress = context.startStopwatch();

@@ -3,7 +3,6 @@ package io.sunlog.core.feed;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
@@ -22,15 +21,15 @@ public final class FeedPins {
   private static final long PIN_TIMEOUT_NANOS = 30_000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
-  private final PeerTable peers;
+
   private final ReplicaContext.Stopwatch sinceRenewal;
   private final long[] peerIndexes;
   private final ReplicaContext.Stopwatch[] sincePeerRenewals;
   private long ownIndex = NO_PIN;
 
-  FeedPins(ReplicaContext context, PeerTable peers) {
+  FeedPins(ReplicaContext context) {
     this.context = context;
-    this.peers = peers;
+
     sinceRenewal = context.createStopwatch();
     peerIndexes = new long[context.getReplicaCount()];
     Arrays.fill(peerIndexes, NO_PIN);
@@ -64,7 +63,7 @@ public final class FeedPins {
       return;
     }
     IndexSet neededGaps = gaps.get().withoutIndexes(IndexSet.ofRange(1, ownIndex - 1));
-    int recipients = peers.findNearestPeers(context.getReplicaCount(), _ -> true);
+    int recipients = context.getPeerSet();
     if (!neededGaps.isEmpty() && recipients != ReplicaSets.EMPTY) {
       sinceRenewal.restart();
       context.multicastMessage(

@@ -4,7 +4,6 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.transfer.TransferSources;
@@ -38,7 +37,7 @@ final class PeerFeeds {
     byCopyCount[0] = indexes.intersectWith(getReachableIndexes());
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (peer != context.getSelf() && local.peers().isConnected(peer)) {
-        FeedCoverage coverage = getCoverage(peer);
+        FeedCoverage coverage = local.peers().getFeed(peer);
         IndexSet copies =
             coverage.stored().withIndexes(IndexSet.ofRange(1, coverage.expiryIndex() - 1));
         for (int count = byCopyCount.length - 1; count > 0; count--) {
@@ -52,7 +51,7 @@ final class PeerFeeds {
 
   /** Returns the nearest peer that stores {@code index}, or {@link Membership#NO_REPLICA}. */
   int selectSource(long index) {
-    IntPredicate isHolder = peer -> getCoverage(peer).stored().containsIndex(index);
+    IntPredicate isHolder = peer -> local.peers().getFeed(peer).stored().containsIndex(index);
     int source =
         TransferSources.findNearestSource(
             local, isHolder.and(peer -> !ReplicaSets.contains(failedSources, peer)));
@@ -84,8 +83,8 @@ final class PeerFeeds {
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (peer != context.getSelf() && local.peers().isConnected(peer)) {
         connectedCount++;
-        passedIndex = Math.min(passedIndex, getCoverage(peer).lastIndex());
-        reportedAbsent = reportedAbsent.withIndexes(getCoverage(peer).absent());
+        passedIndex = Math.min(passedIndex, local.peers().getFeed(peer).lastIndex());
+        reportedAbsent = reportedAbsent.withIndexes(local.peers().getFeed(peer).absent());
       }
     }
     IndexSet absent =
@@ -103,14 +102,9 @@ final class PeerFeeds {
     IndexSet stored = IndexSet.EMPTY;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (peer != context.getSelf() && condition.test(peer)) {
-        stored = stored.withIndexes(getCoverage(peer).stored());
+        stored = stored.withIndexes(local.peers().getFeed(peer).stored());
       }
     }
     return stored;
-  }
-
-  private FeedCoverage getCoverage(int peer) {
-    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
-    return heartbeat == null ? FeedCoverage.EMPTY : heartbeat.feed();
   }
 }

@@ -37,7 +37,7 @@ final class RetentionPlanner {
     int staleReplicas = ReplicaSets.EMPTY;
     long currentIndex = Long.MAX_VALUE;
     for (int replica = 0; replica < staleDurations.length; replica++) {
-      FeedCoverage feed = getCoverage(replica, own);
+      FeedCoverage feed = replica == context.getSelf() ? own : peers.getFeed(replica);
       if (isServing(replica) && !lacksOldestRecords(feed)) {
         currentIndex = Math.min(currentIndex, feed.expiryIndex());
       } else {
@@ -48,7 +48,7 @@ final class RetentionPlanner {
     boolean tolerated = staleCount <= context.getMembership().getToleratedFailures();
     long index = currentIndex;
     for (int replica = 0; replica < staleDurations.length; replica++) {
-      FeedCoverage feed = getCoverage(replica, own);
+      FeedCoverage feed = replica == context.getSelf() ? own : peers.getFeed(replica);
       boolean overridable = tolerated && ReplicaSets.contains(staleReplicas, replica);
       if (!overridable) {
         staleDurations[replica].restart();
@@ -81,13 +81,5 @@ final class RetentionPlanner {
     }
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
     return heartbeat != null && heartbeat.feed().lastIndex() + 1 < index;
-  }
-
-  private FeedCoverage getCoverage(int replica, FeedCoverage own) {
-    if (replica == context.getSelf()) {
-      return own;
-    }
-    Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
-    return heartbeat == null ? FeedCoverage.EMPTY : heartbeat.feed();
   }
 }

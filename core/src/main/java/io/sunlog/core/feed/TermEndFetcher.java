@@ -31,17 +31,13 @@ final class TermEndFetcher {
   /** Asks the connected peers that meet {@code condition}, and returns their set. */
   static int requestTermEnds(
       ReplicaContext context, PeerTable peers, IntPredicate condition, long maxTerm) {
-    int recipients =
-        peers.findNearestPeers(
-            context.getReplicaCount(), peer -> condition.test(peer) && peers.isConnected(peer));
-    if (recipients != ReplicaSets.EMPTY) {
-      context.multicastMessage(recipients, new Message.TermEndsRequest(maxTerm));
-    }
+    int recipients = peers.findPeers(peer -> condition.test(peer) && peers.isConnected(peer));
+    context.multicastMessage(recipients, new Message.TermEndsRequest(maxTerm));
     return recipients;
   }
 
   void startFetch() {
-    awaitedPeers = local.peers().findNearestPeers(context.getReplicaCount(), _ -> true);
+    awaitedPeers = context.getPeerSet();
     sinceRequest = context.createStopwatch();
   }
 

@@ -72,7 +72,7 @@ public final class ElectionHistory {
 
   public void advanceTime(boolean handoffInProgress) {
     observer.advanceTime(handoffInProgress);
-    int connected = peers.findNearestPeers(context.getReplicaCount(), peers::isConnected);
+    int connected = peers.findPeers(peers::isConnected);
     if ((connected & ~connectedPeers) != ReplicaSets.EMPTY) {
       sinceChange.restart();
     }
@@ -125,14 +125,11 @@ public final class ElectionHistory {
   }
 
   private int countReports(int leader, LeaderLoss.Cause cause) {
-    return peers.countPeers(
-        peer ->
-            peers.isConnected(
-                peer,
-                heartbeat -> {
-                  LeaderLoss loss = heartbeat.monitoring().leaderLoss();
-                  return loss != null && loss.leader() == leader && loss.cause() == cause;
-                }));
+    return peers.countConnectedPeers(
+        heartbeat -> {
+          LeaderLoss loss = heartbeat.monitoring().leaderLoss();
+          return loss != null && loss.leader() == leader && loss.cause() == cause;
+        });
   }
 
   /** The margin exceeds the age of a connected peer's heartbeat. */

@@ -4,6 +4,7 @@ import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Proposal;
+import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
@@ -86,23 +87,20 @@ final class DownlinkComparison {
   }
 
   private void startProbeIfDue(int lateSenders) {
-    int participants = LinkProbe.findParticipants(context, local);
+    PeerTable peers = local.peers();
     int sender =
-        local
-            .peers()
-            .findNearestPeer(
-                peer ->
-                    ReplicaSets.contains(lateSenders & participants, peer)
-                        && sinceProbe[peer].hasElapsed(PROBE_INTERVAL_NANOS));
+        peers.findNearestPeer(
+            peer ->
+                ReplicaSets.contains(lateSenders, peer)
+                    && peers.isHealthy(peer)
+                    && sinceProbe[peer].hasElapsed(PROBE_INTERVAL_NANOS));
     if (sender == Membership.NO_REPLICA) {
       return;
     }
     int successors =
-        local
-            .peers()
-            .findNearestPeers(
-                context.getMembership().getToleratedFailures(),
-                peer -> peer != sender && ReplicaSets.contains(participants, peer));
+        peers.findNearestPeers(
+            context.getMembership().getToleratedFailures(),
+            peer -> peer != sender && peers.isHealthy(peer));
     sinceProbe[sender].restart();
     probe =
         new LinkProbe(

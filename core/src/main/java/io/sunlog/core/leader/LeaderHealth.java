@@ -149,8 +149,8 @@ final class LeaderHealth {
    */
   private boolean hasBetterConnectedPeer() {
     PeerTable peers = local.peers();
-    return 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()
-        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0;
+    return !peers.hasHealthyElectionQuorum()
+        && peers.hasConnectedPeer(Message.Heartbeat::electable);
   }
 
   /** Returns whether commits wait for followers that another leader could feed faster. */
@@ -183,11 +183,7 @@ final class LeaderHealth {
         bootstrapComplete
             || Bootstrap.hasOwnClientEntries(log)
             || (replicator.getIndexHeldBy(electionQuorum) >= replicator.getTakeoverIndex()
-                && 1
-                        + peers.countPeers(
-                            peer ->
-                                peers.isConnected(
-                                    peer, heartbeat -> !heartbeat.bootstrapPermitted()))
+                && 1 + peers.countConnectedPeers(heartbeat -> !heartbeat.bootstrapPermitted())
                     >= electionQuorum);
     return bootstrapComplete;
   }

@@ -3,7 +3,6 @@ package io.sunlog.core.leader;
 import io.sunlog.core.context.ReplicaContext;
 import io.sunlog.core.host.LocalState;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.core.support.Timeouts;
 import java.util.Arrays;
@@ -42,12 +41,6 @@ final class LinkProbe {
     context.sendMessage(sender, new Message.LinkProbeRequest(probeId, recipients, sizeBytes));
   }
 
-  /** Returns the set of peers that can send or receive padding. */
-  static int findParticipants(ReplicaContext context, LocalState local) {
-    PeerTable peers = local.peers();
-    return peers.findNearestPeers(context.getReplicaCount(), peers::isHealthy);
-  }
-
   /** Returns whether a request passes the link to {@code peer} without a long queue. */
   static boolean hasTimelyReplies(LocalState local, int peer) {
     return local.peers().isConnected(peer)
@@ -62,7 +55,7 @@ final class LinkProbe {
       ReplicaContext context, LocalState local, int leader, Message.LinkProbeRequest request) {
     if (leader == local.terms().getLeader() && hasTimelyReplies(local, leader)) {
       context.multicastMessage(
-          request.recipients() & findParticipants(context, local),
+          request.recipients() & local.peers().findPeers(local.peers()::isHealthy),
           new Message.LinkProbePadding(request.probeId(), leader, new byte[request.sizeBytes()]));
     }
   }
@@ -75,13 +68,9 @@ final class LinkProbe {
 
   /** Returns the set of recipients whose transfer has ended within {@code maxTransferNanos}. */
   int findRecipientsWithin(long maxTransferNanos) {
-    int found = ReplicaSets.EMPTY;
-    for (int recipient = 0; recipient < context.getReplicaCount(); recipient++) {
-      if (receiptNanos[recipient] - latencyNanos[recipient] <= maxTransferNanos) {
-        found |= ReplicaSets.of(recipient);
-      }
-    }
-    return found;
+    return ReplicaSets.filterMembers(
+        ReplicaSets.ofAll(receiptNanos.length),
+        recipient -> receiptNanos[recipient] - latencyNanos[recipient] <= maxTransferNanos);
   }
 
   /** Returns the duration of the transfer to {@code recipient}, up to now if it has not ended. */

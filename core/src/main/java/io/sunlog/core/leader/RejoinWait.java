@@ -48,8 +48,7 @@ final class RejoinWait {
   }
 
   private boolean isElectionPossible() {
-    return 1 + peers.countPeers(peers::isHealthy) >= context.getMembership().getElectionQuorum()
-        || peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::electable)) > 0;
+    return peers.hasHealthyElectionQuorum() || peers.hasConnectedPeer(Message.Heartbeat::electable);
   }
 
   private boolean canRejoinsSucceed() {

@@ -101,7 +101,7 @@ final class UplinkComparison {
 
   private void startProbe(long ageNanos) {
     PeerTable peers = local.peers();
-    int unprobed = LinkProbe.findParticipants(context, local) & ~probedSenders;
+    int unprobed = peers.findPeers(peers::isHealthy) & ~probedSenders;
     int sender =
         peers.findNearestPeer(
             peer ->

@@ -23,8 +23,7 @@ public final class LeaseDuration {
    */
   public static long computeNanos(ReplicaContext context, PeerTable peers, boolean leading) {
     int dependentPeers =
-        peers.findNearestPeers(
-            context.getReplicaCount(),
+        peers.findPeers(
             peer ->
                 leading
                     || !peers.isConnected(

@@ -1,6 +1,7 @@
 package io.sunlog.core.peer;
 
 import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.log.FeedCoverage;
 import io.sunlog.core.memory.ReportedHeaps;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.message.Message;
@@ -153,6 +154,12 @@ public final class PeerTable {
     return peers[peer].bootId;
   }
 
+  /** Returns the coverage in the last heartbeat of {@code peer}, which is empty without one. */
+  public FeedCoverage getFeed(int peer) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat == null ? FeedCoverage.EMPTY : heartbeat.feed();
+  }
+
   public long getHeartbeatCount(int peer) {
     return peers[peer].heartbeatCount;
   }
@@ -238,7 +245,7 @@ public final class PeerTable {
 
   /** Returns whether a peer reports an election quorum of replicas other than this one. */
   public boolean canElectWithoutThisReplica() {
-    return countPeers(peer -> isConnected(peer, this::reachesQuorumWithoutThisReplica)) > 0;
+    return hasConnectedPeer(this::reachesQuorumWithoutThisReplica);
   }
 
   /** A replica that only the sender of {@code heartbeat} reaches is assumed to be healthy. */
@@ -257,6 +264,29 @@ public final class PeerTable {
       count += condition.test(peer) ? 1 : 0;
     }
     return count;
+  }
+
+  /** Returns the number of connected peers whose heartbeats meet {@code condition}. */
+  public int countConnectedPeers(Predicate<Message.Heartbeat> condition) {
+    return countPeers(peer -> isConnected(peer, condition));
+  }
+
+  public boolean hasConnectedPeer(Predicate<Message.Heartbeat> condition) {
+    return countConnectedPeers(condition) > 0;
+  }
+
+  public boolean areAllConnected() {
+    return countPeers(this::isConnected) == peersByDistance.length;
+  }
+
+  /** Returns whether this replica and its healthy peers are an election quorum. */
+  public boolean hasHealthyElectionQuorum() {
+    return 1 + countPeers(this::isHealthy) >= context.getMembership().getElectionQuorum();
+  }
+
+  /** Returns the set of the peers that meet {@code condition}. */
+  public int findPeers(IntPredicate condition) {
+    return findNearestPeers(peers.length, condition);
   }
 
   /** Returns the set of the {@code count} nearest peers that meet {@code condition}, or fewer. */

@@ -285,10 +285,6 @@ public final class SlowReplicas {
   }
 
   private int findReplicas(IntPredicate condition) {
-    int found = ReplicaSets.EMPTY;
-    for (int replica = 0; replica < histories.length; replica++) {
-      found |= condition.test(replica) ? ReplicaSets.of(replica) : ReplicaSets.EMPTY;
-    }
-    return found;
+    return ReplicaSets.filterMembers(ReplicaSets.ofAll(histories.length), condition);
   }
 }

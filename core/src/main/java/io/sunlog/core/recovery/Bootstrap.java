@@ -42,7 +42,7 @@ public final class Bootstrap {
   public boolean isPermittedByAll() {
     PeerTable peers = local.peers();
     return isPermitted()
-        && peers.countPeers(peer -> peers.isConnected(peer, Message.Heartbeat::bootstrapPermitted))
+        && peers.countConnectedPeers(Message.Heartbeat::bootstrapPermitted)
             == context.getReplicaCount() - 1;
   }
 
@@ -66,12 +66,7 @@ public final class Bootstrap {
     PeerTable peers = local.peers();
     return (voter ? 1 : 0) + peers.countPeers(peers::isConnectedVoter)
             >= context.getMembership().getElectionQuorum()
-        || peers.countPeers(
-                peer ->
-                    peers.isConnected(
-                        peer,
-                        heartbeat ->
-                            !heartbeat.epoch().isNone() && !heartbeat.bootstrapPermitted()))
-            > 0;
+        || peers.hasConnectedPeer(
+            heartbeat -> !heartbeat.epoch().isNone() && !heartbeat.bootstrapPermitted());
   }
 }

@@ -172,8 +172,7 @@ final class DiskVerification {
   }
 
   private boolean areAllPeersReplying() {
-    return repliedPeers == context.getPeerSet()
-        && local.peers().countPeers(local.peers()::isConnected) == context.getReplicaCount() - 1;
+    return repliedPeers == context.getPeerSet() && local.peers().areAllConnected();
   }
 
   private boolean isMostUpToDateOfAll(LogPosition position) {

@@ -62,8 +62,7 @@ final class HolderBackoff {
     if (heartbeat != null && heartbeat.lastPosition().isAfter(voterPosition)) {
       voterPosition = heartbeat.lastPosition();
       sinceProgress.restart();
-    } else if (isActive()
-        && 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()) {
+    } else if (isActive() && !peers.hasHealthyElectionQuorum()) {
       sinceProgress.restart();
     }
   }

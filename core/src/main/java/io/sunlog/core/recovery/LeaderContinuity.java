@@ -47,25 +47,18 @@ final class LeaderContinuity {
   /** Records the reply of {@code sender} to the heartbeat of {@code sentNanos}. */
   void recordReply(int sender, long sentNanos) {
     if (isConfirmed(sender)) {
-      unconfirmedPeers &= ~findUnconfirmedPeers(peer -> sentNanos - connectionNanos[peer] > 0);
+      unconfirmedPeers &=
+          ~ReplicaSets.filterMembers(
+              unconfirmedPeers, peer -> sentNanos - connectionNanos[peer] > 0);
     }
   }
 
   /** Confirms the peers that meet {@code hasPassedCheck}, if they are enough. */
   void confirmCheckedPeers(IntPredicate hasPassedCheck) {
-    int checkedPeers = findUnconfirmedPeers(hasPassedCheck);
+    int checkedPeers = ReplicaSets.filterMembers(unconfirmedPeers, hasPassedCheck);
     if (1 + ReplicaSets.countMembers(checkedPeers) >= context.getMembership().getElectionQuorum()) {
       unconfirmedPeers &= ~checkedPeers;
     }
-  }
-
-  private int findUnconfirmedPeers(IntPredicate condition) {
-    int found = ReplicaSets.EMPTY;
-    for (int remaining = unconfirmedPeers; remaining != 0; remaining &= remaining - 1) {
-      int peer = Integer.numberOfTrailingZeros(remaining);
-      found |= condition.test(peer) ? ReplicaSets.of(peer) : ReplicaSets.EMPTY;
-    }
-    return found;
   }
 
   private boolean isLeader() {

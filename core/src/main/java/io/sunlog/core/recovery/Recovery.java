@@ -208,9 +208,7 @@ public final class Recovery implements LogListener {
 
   /** Returns whether all replicas are connected, and still no normal election is possible. */
   public boolean needsUnanimousElection() {
-    PeerTable peers = local.peers();
-    return peers.countPeers(peers::isConnected) == context.getReplicaCount() - 1
-        && (areTooManyFlagged() || isCommitUnreachable());
+    return local.peers().areAllConnected() && (areTooManyFlagged() || isCommitUnreachable());
   }
 
   private boolean areTooManyFlagged() {
@@ -231,8 +229,7 @@ public final class Recovery implements LogListener {
   public int findFlaggedReplicas() {
     PeerTable peers = local.peers();
     return (metadata.isFlagged() ? ReplicaSets.of(context.getSelf()) : ReplicaSets.EMPTY)
-        | peers.findNearestPeers(
-            context.getReplicaCount(),
+        | peers.findPeers(
             peer ->
                 peers.isConnected(
                     peer, heartbeat -> heartbeat.voterState() == VoterState.REJOIN_REQUIRED));
@@ -356,9 +353,8 @@ public final class Recovery implements LogListener {
   }
 
   private void reportUnreachableCommit() {
-    PeerTable peers = local.peers();
     if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
-        || 1 + peers.countPeers(peers::isHealthy) < context.getMembership().getElectionQuorum()
+        || !local.peers().hasHealthyElectionQuorum()
         || !isCommitUnreachable()) {
       unreachableCommitReported = false;
       sinceCommitReachable.restart();

@@ -106,13 +106,10 @@ public final class RecoveryTakeover {
   private int countReplicas(boolean flagged) {
     PeerTable peers = local.peers();
     return (local.metadata().isFlagged() == flagged ? 1 : 0)
-        + peers.countPeers(
-            peer ->
-                peers.isConnected(
-                    peer,
-                    heartbeat ->
-                        heartbeat.epoch().term() == term
-                            && (heartbeat.voterState() == VoterState.REJOIN_REQUIRED) == flagged));
+        + peers.countConnectedPeers(
+            heartbeat ->
+                heartbeat.epoch().term() == term
+                    && (heartbeat.voterState() == VoterState.REJOIN_REQUIRED) == flagged);
   }
 
   private void applyRecoveryEntry() {

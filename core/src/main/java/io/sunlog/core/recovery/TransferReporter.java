@@ -41,14 +41,13 @@ final class TransferReporter {
       return;
     }
     int delayedSenders =
-        peers.findNearestPeers(
-            context.getReplicaCount(),
+        peers.findPeers(
             peer ->
                 ReplicaSets.contains(senders, peer) && hasDelayedReplies(peer) && mayBeAhead(peer));
     senders = ReplicaSets.EMPTY;
-    int recipients = peers.findNearestPeers(context.getReplicaCount(), this::mayWaitForHolder);
-    if (delayedSenders != ReplicaSets.EMPTY && recipients != ReplicaSets.EMPTY) {
-      context.multicastMessage(recipients, new Message.TransferReport(delayedSenders));
+    if (delayedSenders != ReplicaSets.EMPTY) {
+      context.multicastMessage(
+          peers.findPeers(this::mayWaitForHolder), new Message.TransferReport(delayedSenders));
     }
   }
 
