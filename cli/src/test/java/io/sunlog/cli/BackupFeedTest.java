@@ -34,7 +34,7 @@ class BackupFeedTest {
   @BeforeEach
   void writeBackup(@TempDir Path directory) throws IOException {
     Payload noOp = new Payload.NoOp(0);
-    var payloads = new TreeMap<>(Map.of(1L, noOp, 3L, noOp, 100L, new Payload.Recovery(3)));
+    var payloads = new TreeMap<>(Map.of(1L, noOp, 3L, noOp, 100L, new Payload.Recovery(3, 0)));
     file = directory.resolve("backup");
     backupOption = "--backup=" + file;
     writeFile(payloads);
@@ -44,7 +44,10 @@ class BackupFeedTest {
     try (OutputStream output = Files.newOutputStream(file)) {
       Backup backup =
           new Backup(
-              "test", Instant.EPOCH, new StateImage(100, 0, 1, _ -> {}, IndexSet.ofRange(2, 2)));
+              "test",
+              Instant.EPOCH,
+              new StateImage(100, 0, 1, _ -> {}, IndexSet.ofRange(2, 2)),
+              null);
       BackupWriter writer = BackupWriter.startFile(backup, output);
       writer.writeFeed(
           new Membership(List.of(new Membership.Member("a-1", "a"))),

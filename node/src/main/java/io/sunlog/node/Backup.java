@@ -3,7 +3,6 @@ package io.sunlog.node;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Backup(
     String clusterId, Instant creationTime, StateImage image, @Nullable String stateMachineName) {
-  public Backup(String clusterId, Instant creationTime, StateImage image) {
-    this(clusterId, creationTime, image, null);
-  }
-
-  /** Writes a file without the change feed, which {@link BackupWriter} can add. */
-  public void writeTo(OutputStream output) throws IOException {
-    BackupWriter.startFile(this, output).finishFile();
-  }
 
   /**
    * Verifies all of {@code file}. The result's state is read from the file when it is written.

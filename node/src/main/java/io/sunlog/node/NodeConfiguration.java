@@ -72,59 +72,6 @@ public record NodeConfiguration(
     checkMaximum("limits.snapshotChunkBytes", limits.snapshotChunkBytes(), MAX_BATCH_BYTES);
   }
 
-  /** Configures a replica whose log id is derived from {@code clusterId}. */
-  public NodeConfiguration(
-      String clusterId,
-      Membership membership,
-      int self,
-      Path dataDirectory,
-      InetSocketAddress listenAddress,
-      List<InetSocketAddress> peerAddresses,
-      TuningPolicy policy,
-      FeedRetention feedRetention,
-      Limits limits,
-      boolean strictRestart,
-      @Nullable ReplicaTls tls) {
-    this(
-        clusterId,
-        membership,
-        self,
-        dataDirectory,
-        listenAddress,
-        peerAddresses,
-        policy,
-        feedRetention,
-        limits,
-        strictRestart,
-        tls,
-        LogId.deriveFrom(clusterId));
-  }
-
-  /** Configures a replica without TLS, whose peer port only trusted hosts may reach. */
-  public NodeConfiguration(
-      String clusterId,
-      Membership membership,
-      int self,
-      Path dataDirectory,
-      InetSocketAddress listenAddress,
-      List<InetSocketAddress> peerAddresses,
-      TuningPolicy policy,
-      FeedRetention feedRetention,
-      Limits limits) {
-    this(
-        clusterId,
-        membership,
-        self,
-        dataDirectory,
-        listenAddress,
-        peerAddresses,
-        policy,
-        feedRetention,
-        limits,
-        false,
-        null);
-  }
-
   public StorageIdentity getStorageIdentity() {
     return new StorageIdentity(clusterId, getReplicaId(), logId);
   }

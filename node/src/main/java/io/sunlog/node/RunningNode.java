@@ -98,9 +98,7 @@ final class RunningNode implements SunlogNode {
     this.peerAddresses = new CopyOnWriteArrayList<>(configuration.peerAddresses());
     this.logger = logger;
     this.diskWorkers = new DiskWorkers(storage, this::handleDiskEvent, this::handleDiskFailure);
-    this.feedAccess =
-        new FeedAccess(
-            storage::getFeedCoverage, storage::pinFeedForPeers, storage::setFeedRetentionIndex);
+    this.feedAccess = new FeedAccess(storage);
     this.loop =
         new ProtocolLoop(
             new TransportOptions(
@@ -121,9 +119,7 @@ final class RunningNode implements SunlogNode {
                     effects,
                     batchExecutor,
                     ProtocolClock.readClocks()),
-            diskWorkers::submitRequest,
-            diskWorkers::submitCommitPosition,
-            diskWorkers::submitIdleLogTime,
+            diskWorkers,
             feedAccess,
             logger);
     // Netty's allocator keeps its caches only on this kind of thread.

@@ -52,7 +52,7 @@ class BackupWriterTest {
     try (OutputStream output = Files.newOutputStream(file)) {
       StateImage image = new StateImage(STATE_INDEX, 0, 1, state -> state.writeInt(7));
       BackupWriter writer =
-          BackupWriter.startFile(new Backup("test", Instant.EPOCH, image), output);
+          BackupWriter.startFile(new Backup("test", Instant.EPOCH, image, null), output);
       writer.writeFeed(new Membership(List.of(new Membership.Member("a-1", "a"))), source, 1);
       writer.finishFile();
     }

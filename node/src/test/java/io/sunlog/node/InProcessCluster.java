@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.host.ReplicaStatus;
 import io.sunlog.core.log.ClientId;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
@@ -74,7 +75,10 @@ final class InProcessCluster implements AutoCloseable {
         addresses,
         POLICY,
         new FeedRetention(1 << 30, 1, Duration.ofDays(1)),
-        limits);
+        limits,
+        false,
+        null,
+        LogId.deriveFrom(clusterId));
   }
 
   SunlogNode startNode(int replica) throws IOException {

@@ -115,7 +115,7 @@ class NodeUpgradeTest {
   private void assertOlderReleaseRefusesBackup(SunlogNode node) throws IOException {
     Path file = directory.resolve("backup");
     try (OutputStream output = Files.newOutputStream(file)) {
-      node.captureBackup().join().writeTo(output);
+      BackupWriter.startFile(node.captureBackup().join(), output).finishFile();
     }
     assertThat(Backup.readFile(file, new VersionEcho(2)).image().version()).isEqualTo(2);
     assertThatThrownBy(() -> Backup.readFile(file, new VersionEcho(1)))

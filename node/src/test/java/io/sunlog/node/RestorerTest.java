@@ -87,7 +87,8 @@ final class RestorerTest {
     try (InProcessCluster cluster = new InProcessCluster(directory, 1, Limits.DEFAULT)) {
       NodeConfiguration configuration = cluster.createConfiguration("test", 0);
       Backup last =
-          new Backup("source", NOW, new StateImage(IndexRanges.MAX_START_INDEX, 0, 1, _ -> {}));
+          new Backup(
+              "source", NOW, new StateImage(IndexRanges.MAX_START_INDEX, 0, 1, _ -> {}), null);
 
       assertThatThrownBy(() -> Restorer.restoreBackup(last, configuration))
           .hasMessageContaining("no new index range");
@@ -95,6 +96,6 @@ final class RestorerTest {
   }
 
   private static Backup createBackup(Snapshot state) {
-    return new Backup("source", NOW.minusSeconds(60), new StateImage(10, 0, 1, state));
+    return new Backup("source", NOW.minusSeconds(60), new StateImage(10, 0, 1, state), null);
   }
 }

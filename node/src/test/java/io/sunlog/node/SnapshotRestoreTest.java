@@ -76,7 +76,7 @@ final class SnapshotRestoreTest {
   void writeSnapshot() throws IOException {
     new Random(1).nextBytes(content);
     Snapshot snapshot = createFactory(DataInputStream::readAllBytes).captureSnapshot();
-    backup = new Backup("source", Instant.now(), new StateImage(1, 0, 1, snapshot));
+    backup = new Backup("source", Instant.now(), new StateImage(1, 0, 1, snapshot), null);
     configuration =
         new NodeBuilder("test", "only", directory.resolve("data"))
             .addReplica("only", "local", "127.0.0.1", 0)

@@ -132,7 +132,10 @@ class ExpiredGapTest {
             node.peerAddresses(),
             node.policy(),
             new FeedRetention(retentionBytes, 1, Duration.ofDays(1)),
-            new Limits.Builder().setSnapshotIntervalBytes(64 << 10).setLogCacheBytes(1024).build()),
+            new Limits.Builder().setSnapshotIntervalBytes(64 << 10).setLogCacheBytes(1024).build(),
+            false,
+            null,
+            node.logId()),
         server.grpcAddress(),
         server.httpAddress());
   }

@@ -78,7 +78,7 @@ class FeedFailureCountTest implements StreamObserver<Response> {
           throw new IOException("the state is unreadable");
         };
     fixture.node.backup.complete(
-        new Backup("test", Instant.EPOCH, new StateImage(1, 0, 1, unreadable)));
+        new Backup("test", Instant.EPOCH, new StateImage(1, 0, 1, unreadable), null));
 
     assertThat(reasons.take()).isEqualTo("timeout");
     assertThat(getCount(Outcome.Reason.TIMEOUT)).isOne();

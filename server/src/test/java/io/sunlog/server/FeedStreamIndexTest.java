@@ -121,7 +121,7 @@ class FeedStreamIndexTest {
     SunlogNode node = createNode(() -> createAnswer(DISTANT_INDEX), () -> DISTANT_INDEX);
     AppliedEntry recovery =
         new AppliedEntry(
-            LogEntry.create(DISTANT_INDEX, 2, 0, new Payload.Recovery(lastKeptIndex)),
+            LogEntry.create(DISTANT_INDEX, 2, 0, new Payload.Recovery(lastKeptIndex, 0)),
             AppliedEntry.Disposition.PROTOCOL,
             new byte[0]);
     return (SunlogNode)

@@ -2,6 +2,7 @@ package io.sunlog.server;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.sunlog.core.log.LogId;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.NodeConfiguration;
@@ -57,7 +58,10 @@ final class TestConfigurations {
                         addresses.subList(0, replicaCount),
                         TuningPolicy.AUTOMATIC_WITH_LEASES,
                         new FeedRetention(1L << 30, 1, Duration.ofDays(1)),
-                        io.sunlog.core.support.Limits.DEFAULT.withHeapBytes(1L << 30)),
+                        io.sunlog.core.support.Limits.DEFAULT.withHeapBytes(1L << 30),
+                        false,
+                        null,
+                        LogId.deriveFrom("test")),
                     addresses.get(replicaCount + i),
                     addresses.get(2 * replicaCount + i)))
         .toList();
@@ -100,7 +104,8 @@ final class TestConfigurations {
             node.feedRetention(),
             node.limits(),
             node.strictRestart(),
-            new ReplicaTls(files, node.clusterId(), node.getReplicaId())),
+            new ReplicaTls(files, node.clusterId(), node.getReplicaId()),
+            node.logId()),
         plain.grpcAddress(),
         plain.httpAddress(),
         new TokenStore(writeSecret(directory, grants)),

@@ -17,6 +17,7 @@ import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
 import io.sunlog.core.execution.StateImage;
 import io.sunlog.node.Backup;
+import io.sunlog.node.BackupWriter;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.statemachine.Snapshot;
 import java.io.ByteArrayOutputStream;
@@ -150,7 +151,9 @@ class BackupTest {
       for (Snapshot state :
           List.<Snapshot>of(_ -> {}, output -> output.writeLong(-1), withTrailingByte)) {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
-        new Backup("test", Instant.EPOCH, new StateImage(1, 0, 1, state)).writeTo(content);
+        BackupWriter.startFile(
+                new Backup("test", Instant.EPOCH, new StateImage(1, 0, 1, state), null), content)
+            .finishFile();
         assertRefused(target, content.toByteArray(), "has a state that cannot be restored");
       }
     }

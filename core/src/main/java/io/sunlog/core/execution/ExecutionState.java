@@ -20,7 +20,6 @@ import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -122,17 +121,10 @@ public final class ExecutionState {
 
   /**
    * Applies {@code entry}, and adds its commands' outcomes to {@code outcomes} unless it is null.
-   */
-  public FeedRecord applyEntry(LogEntry entry, @Nullable ResultBatch outcomes) {
-    return Objects.requireNonNull(
-        applyEntry(entry, outcomes, new ExecutionTimer(null), Integer.MAX_VALUE));
-  }
-
-  /**
    * Returns null if the slice of {@code timer} ends first, and a record of a part of {@code entry}
    * once its results have {@code maxResultBytes}. The same call then continues the entry.
    */
-  @Nullable FeedRecord applyEntry(
+  public @Nullable FeedRecord applyEntry(
       LogEntry entry, @Nullable ResultBatch outcomes, ExecutionTimer timer, int maxResultBytes) {
     wallClockOffset = wallClockOffset.advanceTo(entry);
     LogEntry feedEntry = entry.withWallTime(wallClockOffset.computeWallTime(entry));

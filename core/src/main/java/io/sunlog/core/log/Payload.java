@@ -121,10 +121,6 @@ public sealed interface Payload {
       }
     }
 
-    public Recovery(long lastKeptIndex) {
-      this(lastKeptIndex, 0);
-    }
-
     public boolean isMoved(long formerIndex) {
       return formerIndex > lastKeptIndex && formerIndex - lastKeptIndex <= movedCount;
     }

@@ -12,8 +12,4 @@ import io.sunlog.core.support.Wire;
  */
 public record ElectionState(@Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm) {
   public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false);
-
-  public boolean hasSuspect() {
-    return suspect != Membership.NO_REPLICA;
-  }
 }

@@ -94,31 +94,6 @@ public sealed interface Message {
     public Candidacy getCandidacy(int sender) {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);
     }
-
-    public Heartbeat withEpoch(Epoch newEpoch) {
-      return new Heartbeat(
-          newEpoch,
-          term,
-          sentNanos,
-          voterState,
-          mark,
-          lastPosition,
-          commitPosition,
-          bootstrapPermitted,
-          diskStalled,
-          electable,
-          serving,
-          slow,
-          leaderDistanceMillis,
-          bestPeer,
-          election,
-          roundTripMicros,
-          jitterMillis,
-          syncMicros,
-          load,
-          monitoring,
-          feed);
-    }
   }
 
   /**

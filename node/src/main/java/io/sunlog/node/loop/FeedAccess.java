@@ -3,15 +3,13 @@ package io.sunlog.node.loop;
 import io.sunlog.core.Replica;
 import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.node.storage.Storage;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /**
  * Passes the change feed's coverage, pins and retention index, and other threads' reads of its
@@ -21,21 +19,14 @@ public final class FeedAccess {
   private record Read(
       long fromIndex, int maxCount, int maxBytes, CompletableFuture<List<AppliedEntry>> result) {}
 
-  private final Supplier<FeedCoverage> coverageSupplier;
-  private final LongConsumer peerPinSink;
-  private final LongConsumer retentionSink;
+  private final Storage storage;
   private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
   private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
   private volatile long pinnedIndex = Long.MAX_VALUE;
   private volatile boolean closed;
 
-  public FeedAccess(
-      Supplier<FeedCoverage> coverageSupplier,
-      LongConsumer peerPinSink,
-      LongConsumer retentionSink) {
-    this.coverageSupplier = coverageSupplier;
-    this.peerPinSink = peerPinSink;
-    this.retentionSink = retentionSink;
+  public FeedAccess(Storage storage) {
+    this.storage = storage;
   }
 
   /** Sets the argument of {@link Replica#exchangeFeedPins}. */
@@ -69,9 +60,9 @@ public final class FeedAccess {
 
   /** The protocol thread also calls this before the feed can be read. */
   void exchangeFeedState(Replica replica) {
-    peerPinSink.accept(replica.exchangeFeedPins(pinnedIndex));
-    retentionSink.accept(replica.getRetentionIndex());
-    replica.setFeedCoverage(coverageSupplier.get());
+    storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedIndex));
+    storage.setFeedRetentionIndex(replica.getRetentionIndex());
+    replica.setFeedCoverage(storage.getFeedCoverage());
   }
 
   void close() {

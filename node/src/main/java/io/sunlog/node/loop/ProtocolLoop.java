@@ -75,9 +75,7 @@ public final class ProtocolLoop {
   private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
-  private final Consumer<DiskRequest> diskRequestSink;
-  private final Consumer<LogPosition> commitPositionSink;
-  private final Consumer<IdleLogTime> idleLogTimeSink;
+  private final DiskWorkers diskWorkers;
   private final FeedAccess feedAccess;
   private final SubmissionQueue submissions = new SubmissionQueue();
   private final QueueingHost.Ports channelPorts;
@@ -111,16 +109,12 @@ public final class ProtocolLoop {
   public ProtocolLoop(
       TransportOptions options,
       BiFunction<Effects, BatchExecutor, Replica> replicaFactory,
-      Consumer<DiskRequest> diskRequestSink,
-      Consumer<LogPosition> commitPositionSink,
-      Consumer<IdleLogTime> idleLogTimeSink,
+      DiskWorkers diskWorkers,
       FeedAccess feedAccess,
       BackgroundLogger logger) {
     Limits limits = options.replica().limits();
     this.logger = logger;
-    this.diskRequestSink = diskRequestSink;
-    this.commitPositionSink = commitPositionSink;
-    this.idleLogTimeSink = idleLogTimeSink;
+    this.diskWorkers = diskWorkers;
     this.feedAccess = feedAccess;
 
     this.eventLoop =
@@ -340,7 +334,7 @@ public final class ProtocolLoop {
       replica.advanceTime(now);
       IdleLogTime idleLogTime = replica.takeIdleLogTime();
       if (idleLogTime != null) {
-        idleLogTimeSink.accept(idleLogTime);
+        diskWorkers.submitIdleLogTime(idleLogTime);
       }
       loadIntervalNanos = replica.computeLoadIntervalNanos();
       statusDue = true;
@@ -353,7 +347,7 @@ public final class ProtocolLoop {
     lastFlushNanos = nowNanos;
     LogPosition commitPosition = replica.takeCommitPosition();
     if (commitPosition != null) {
-      commitPositionSink.accept(commitPosition);
+      diskWorkers.submitCommitPosition(commitPosition);
     }
     transport.writeQueuedMessages();
     // Callbacks run last, so that they delay no message and see the new status.
@@ -424,7 +418,7 @@ public final class ProtocolLoop {
 
     @Override
     public void submitDiskRequest(DiskRequest request) {
-      diskRequestSink.accept(request);
+      diskWorkers.submitRequest(request);
     }
 
     @Override

@@ -121,18 +121,13 @@ final class LogRecovery {
     }
   }
 
-  /**
-   * Reports damage unless the log reaches {@code tail}, which {@code source} recorded as synced,
-   * and returns whether it does.
-   */
-  boolean requireTail(LogWriter.Tail tail, String source) {
-    boolean reached = tailSegment == 0 || hasReachedTail(tail);
-    if (!reached) {
+  /** Reports damage unless the log reaches {@code tail}, which {@code source} has recorded. */
+  void requireTail(LogWriter.Tail tail, String source) {
+    if (tailSegment != 0 && !hasReachedTail(tail)) {
       reportRollback(
           source,
           "it had reached offset %d of segment %d".formatted(tail.offset(), tail.segment()));
     }
-    return reached;
   }
 
   private boolean hasReachedTail(LogWriter.Tail tail) {

@@ -1,6 +1,9 @@
 package io.sunlog.simulator.benchmark;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sunlog.core.execution.ExecutionState;
+import io.sunlog.core.execution.ExecutionTimer;
 import io.sunlog.core.log.CommandCursor;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.session.SessionTable;
@@ -78,7 +81,12 @@ public final class ApplyBenchmark {
       costs.measureCost(
           "apply",
           entry.getIndexCount(),
-          () -> resultChecksum.update(state.applyEntry(entry, null).results()));
+          () ->
+              resultChecksum.update(
+                  requireNonNull(
+                          state.applyEntry(
+                              entry, null, new ExecutionTimer(null), Integer.MAX_VALUE))
+                      .results()));
       if (number % EXPIRY_INTERVAL_ENTRIES == 0) {
         costs.measureCost(
             "due",

@@ -1,5 +1,7 @@
 package io.sunlog.simulator.benchmark;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -10,6 +12,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.core.execution.ExecutionState;
+import io.sunlog.core.execution.ExecutionTimer;
 import io.sunlog.core.log.AppliedEntry;
 import io.sunlog.core.log.FeedRecord;
 import io.sunlog.core.log.LogEntry;
@@ -84,7 +87,8 @@ public final class TranslationBenchmark {
   }
 
   private void runEntry(SurgeTraffic traffic, LogEntry entry) {
-    FeedRecord record = state.applyEntry(entry, null);
+    FeedRecord record =
+        requireNonNull(state.applyEntry(entry, null, new ExecutionTimer(null), Integer.MAX_VALUE));
     int writeCount = entry.getIndexCount();
     costs.measureCost("feed", writeCount, () -> translateFeedRecord(record));
     costs.measureCost("feed-protobuf", writeCount, () -> checksum.update(feedPage.toByteArray()));

@@ -161,7 +161,7 @@ class DetachedRecoveryTest {
   }
 
   private static LogEntry createRecoveryEntry(long index, long keptIndex) {
-    return LogEntry.create(index, GENERATION, 0, new Payload.Recovery(keptIndex));
+    return LogEntry.create(index, GENERATION, 0, new Payload.Recovery(keptIndex, 0));
   }
 
   private static void appendEntry(StorageFixture target, LogEntry entry) throws IOException {

@@ -73,7 +73,7 @@ class FeedSkippedIndexesTest {
   }
 
   private static LogEntry createRecoveryEntry(long keptIndex) {
-    return LogEntry.create(RANGE_START, TERM, 0, new Payload.Recovery(keptIndex));
+    return LogEntry.create(RANGE_START, TERM, 0, new Payload.Recovery(keptIndex, 0));
   }
 
   /** The feed has the indexes 1 through 5, and {@code entry}. */

@@ -149,7 +149,7 @@ class FeedTest {
   void indexesThatARecoverySkipsAreNoGap() throws IOException {
     StorageFixture fixture = new StorageFixture(disk, createOptions(512));
     fixture.appendFeed(1, 20);
-    LogEntry recovery = LogEntry.create(1000, 2, 0, new Payload.Recovery(20));
+    LogEntry recovery = LogEntry.create(1000, 2, 0, new Payload.Recovery(20, 0));
     fixture.execute(
         new DiskRequest.AppendFeed(
             List.of(

@@ -36,7 +36,7 @@ final class BackupFuzzTarget implements FuzzTarget {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     StateImage image = new StateImage(6, 5000, 1, SampleData.createInventory().captureSnapshot());
     BackupWriter writer =
-        BackupWriter.startFile(new Backup("cluster", Instant.EPOCH, image), output);
+        BackupWriter.startFile(new Backup("cluster", Instant.EPOCH, image, null), output);
     var record =
         new AppliedEntry(
             LogEntry.create(6, 1, 0, new Payload.NoOp(0), null),

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.Append;
@@ -52,5 +53,30 @@ final class Messages {
         .or(
             hasType(
                 Message.Heartbeat.class, heartbeat -> heartbeat.commitPosition().index() >= index));
+  }
+
+  static Message.Heartbeat withEpoch(Message.Heartbeat heartbeat, Epoch epoch) {
+    return new Message.Heartbeat(
+        epoch,
+        heartbeat.term(),
+        heartbeat.sentNanos(),
+        heartbeat.voterState(),
+        heartbeat.mark(),
+        heartbeat.lastPosition(),
+        heartbeat.commitPosition(),
+        heartbeat.bootstrapPermitted(),
+        heartbeat.diskStalled(),
+        heartbeat.electable(),
+        heartbeat.serving(),
+        heartbeat.slow(),
+        heartbeat.leaderDistanceMillis(),
+        heartbeat.bestPeer(),
+        heartbeat.election(),
+        heartbeat.roundTripMicros(),
+        heartbeat.jitterMillis(),
+        heartbeat.syncMicros(),
+        heartbeat.load(),
+        heartbeat.monitoring(),
+        heartbeat.feed());
   }
 }

@@ -304,7 +304,7 @@ class RecoveryTailTest extends Scenario {
   private void assertRecoveryKeepsIndex(int survivor, long index) {
     recoverFrom(survivor);
 
-    assertThat(findRecovery()).isEqualTo(new Payload.Recovery(index));
+    assertThat(findRecovery()).isEqualTo(new Payload.Recovery(index, 0));
   }
 
   private void recoverFrom(int survivor) {

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.message.Message.Append;
 import io.sunlog.core.message.Message.Heartbeat;
+import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
@@ -264,7 +265,9 @@ class SuspicionTest extends Scenario {
   }
 
   private List<Envelope> recordSuspicions() {
-    return recordMessages(hasType(Heartbeat.class, heartbeat -> heartbeat.election().hasSuspect()));
+    return recordMessages(
+        hasType(
+            Heartbeat.class, heartbeat -> heartbeat.election().suspect() != Membership.NO_REPLICA));
   }
 
   private void startClusterWithStalledFollowers(int stallMillis) {

@@ -16,7 +16,8 @@ final class Suspicions {
   static void hideSuspicions(SimulatedNetwork network) {
     network.rewriteMessages(
         message ->
-            message instanceof Message.Heartbeat heartbeat && heartbeat.election().hasSuspect()
+            message instanceof Message.Heartbeat heartbeat
+                    && heartbeat.election().suspect() != Membership.NO_REPLICA
                 ? removeSuspect(heartbeat)
                 : message);
   }

@@ -136,7 +136,7 @@ class UnrelatedEpochTest extends Scenario {
         message ->
             switch (message) {
               case Message.Heartbeat heartbeat ->
-                  heartbeat.withEpoch(Epoch.createRoot(OTHER_EPOCH_ID, 1));
+                  Messages.withEpoch(heartbeat, Epoch.createRoot(OTHER_EPOCH_ID, 1));
               case Message.HeartbeatReply reply -> enableUnsupportedVersion(reply);
               default -> message;
             });
@@ -442,7 +442,7 @@ class UnrelatedEpochTest extends Scenario {
         Arrays.stream(senders).map(ReplicaSets::of).sum(),
         message ->
             message instanceof Message.Heartbeat heartbeat
-                ? heartbeat.withEpoch(Epoch.createRoot(epochId, epochTerm))
+                ? Messages.withEpoch(heartbeat, Epoch.createRoot(epochId, epochTerm))
                 : message);
   }
 }

@@ -628,7 +628,7 @@ abstract class CheckoutContract {
             backup.image().logTimeMillis(),
             backup.image().version(),
             backup.image().stateMachine());
-    restoreBackup(new Backup(backup.clusterId(), backup.creationTime(), image));
+    restoreBackup(new Backup(backup.clusterId(), backup.creationTime(), image, null));
   }
 
   /** Runs the checkout until it prints {@code step}, and returns the rest of that line. */
