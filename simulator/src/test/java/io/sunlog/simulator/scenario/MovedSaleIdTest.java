@@ -1,0 +1,46 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Messages.revealsCommitOf;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.core.request.Request.Recover;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The id of an acknowledged sale that a recovery keeps in its uncertain tail. */
+class MovedSaleIdTest extends Scenario {
+  @Test
+  @ExpectedToFail(value = "LOSS-26", withExceptions = AssertionError.class)
+  void acknowledgedIdStillNamesTheSale() {
+    startCluster();
+    network.dropMessages(
+        isTo(TOKYO_2).and(revealsCommitOf(cluster.getStatus(TOKYO_1).lastIndex() + 1)));
+    Request order = createOrder(SEAT);
+    Call sale = awaitOk(cluster.submitRequest(TOKYO_1, order));
+    cluster.runFor(ofMillis(240));
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    recoverFromTokyo2();
+
+    Response refund = cluster.awaitCall(submitRefund(TOKYO_1, order, sale)).getResponse();
+
+    assertThat(refund.getReason()).isEmpty();
+  }
+
+  private void recoverFromTokyo2() {
+    cluster.acceptRecoveryLoss();
+    applyToReplicas(SimulatedReplica::wipeDisk, getReplicasExcept(TOKYO_2));
+    cluster.runFor(ofSeconds(1));
+    network.releaseAllRules();
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    cluster.awaitReady();
+  }
+}
