@@ -74,9 +74,13 @@ public final class Handoff implements LogListener {
         : Membership.NO_REPLICA;
   }
 
-  /** Returns whether the log ends with a handoff whose target may still be on time. */
+  /**
+   * Returns whether the log ends with a handoff whose target may still be on time. A later commit
+   * shows the takeover to a replica whose full backlog keeps it from appending the target's entry.
+   */
   public boolean isInProgress() {
     return getPendingTarget() != Membership.NO_REPLICA
+        && local.terms().getHighestKnownCommitIndex() <= lastEntryPosition.index()
         && !sinceLastEntry.hasElapsed(Timeouts.MAX_LEASE_NANOS);
   }
 

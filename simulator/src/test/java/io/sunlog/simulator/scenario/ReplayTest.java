@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.context.ProtocolEvent.ROUTE_CHANGED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -69,6 +70,14 @@ class ReplayTest extends Scenario {
         .matches(event -> event.detail().endsWith("the leader is still replaying its log"));
     assertThat(cluster.findLeader()).isNotEqualTo(TOKYO_1);
     assertThat(status.appliedIndex()).isLessThan(status.commitIndex() - minBacklogCount);
+    if (minBacklogCount > 0) {
+      // The full backlog keeps the handoff entry at the end of tokyo-1's log.
+      long handoffNanos = getEvents(HANDOFF_STARTED).getFirst().timeNanos();
+      assertThat(getEvents(ROUTE_CHANGED))
+          .filteredOn(event -> event.replica() == TOKYO_1 && event.timeNanos() >= handoffNanos)
+          .first()
+          .matches(event -> event.timeNanos() - handoffNanos < ofMillis(500).toNanos());
+    }
     if (!stopsReplay) {
       assertThat(ofNanos(cluster.getNowNanos() - getEvents(ELECTION_WON).getFirst().timeNanos()))
           .isLessThan(ofMillis(2500));
