@@ -15,7 +15,6 @@ import java.util.List;
  * install a snapshot of any size before they vote, and no ordinary election could replace it.
  */
 final class RejoinWait {
-  private final ReplicaContext context;
   private final LocalState local;
   private final PeerTable peers;
   private final Replicator replicator;
@@ -25,7 +24,6 @@ final class RejoinWait {
   private final List<Long> bootIds;
 
   RejoinWait(ReplicaContext context, LocalState local, Replicator replicator, Payload firstEntry) {
-    this.context = context;
     this.local = local;
     this.peers = local.peers();
     this.replicator = replicator;
