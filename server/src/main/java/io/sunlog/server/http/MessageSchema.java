@@ -56,8 +56,10 @@ final class MessageSchema {
       return Objects.requireNonNull(messageSchema);
     }
 
+    /** A constant of a later release has its number as its name. */
     SerializedString getConstantName(int constantNumber) {
-      return Objects.requireNonNull(constantNames.get(constantNumber));
+      SerializedString constantName = constantNames.get(constantNumber);
+      return constantName == null ? createText(Integer.toString(constantNumber)) : constantName;
     }
 
     /** The API's enum values end in one word: SEAT_STATE_FREE is "free". */
@@ -78,7 +80,7 @@ final class MessageSchema {
   /** In the order of declaration. */
   final Field[] fields;
 
-  private final Field[] fieldsByNumber;
+  private final @Nullable Field[] fieldsByNumber;
 
   private MessageSchema(Descriptor descriptor, Map<Descriptor, MessageSchema> schemas) {
     this.descriptor = descriptor;
@@ -96,6 +98,11 @@ final class MessageSchema {
   }
 
   Field getField(int number) {
-    return fieldsByNumber[number];
+    return Objects.requireNonNull(findField(number));
+  }
+
+  /** Returns null for a field of a later release. */
+  @Nullable Field findField(int number) {
+    return number < fieldsByNumber.length ? fieldsByNumber[number] : null;
   }
 }

@@ -9,7 +9,8 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * Reads the fields of an encoded protobuf message in any order, which CodedInputStream cannot. It
- * is only for messages that this process has encoded, and does not validate them.
+ * is only for messages that this process has encoded, and does not validate them. It skips unknown
+ * fields.
  */
 final class MessageView {
   /** The offset of a field that the message omits. Reading it gives the default value. */
@@ -29,9 +30,9 @@ final class MessageView {
     valueOffsets = new int[schema.fields.length];
     for (int offset = startOffset; offset < endOffset; ) {
       int tag = (int) decodeVarint(offset);
-      Field field = schema.getField(WireFormat.getTagFieldNumber(tag));
+      Field field = schema.findField(WireFormat.getTagFieldNumber(tag));
       offset = skipVarint(offset);
-      if (!field.repeated || valueOffsets[field.index] == ABSENT) {
+      if (field != null && (!field.repeated || valueOffsets[field.index] == ABSENT)) {
         valueOffsets[field.index] = offset;
       }
       offset = skipValue(tag, offset);
@@ -114,6 +115,7 @@ final class MessageView {
   private int skipValue(int tag, int offset) {
     return switch (WireFormat.getTagWireType(tag)) {
       case WireFormat.WIRETYPE_VARINT -> skipVarint(offset);
+      case WireFormat.WIRETYPE_FIXED32 -> offset + Integer.BYTES;
       case WireFormat.WIRETYPE_FIXED64 -> offset + Long.BYTES;
       case WireFormat.WIRETYPE_LENGTH_DELIMITED -> getContentEnd(offset);
       default -> throw new IllegalStateException("the API has no field with the tag " + tag);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.UnknownFieldSet;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.Outcome;
@@ -53,6 +55,30 @@ class JsonResponseWriterTest {
             {"outcome":"ok","index":0,"hold_id":"h1","seats":[0,128,-1],\
             "deadline_log_time_ms":-9223372036854775808,"expires_in_s":0}
             """);
+  }
+
+  @Test
+  void skipsTheFieldsOfALaterReleaseAndWritesItsConstantsAsNumbers() {
+    var field =
+        UnknownFieldSet.Field.newBuilder()
+            .addVarint(-1)
+            .addFixed32(1)
+            .addFixed64(2)
+            .addLengthDelimited(ByteString.copyFromUtf8("text"))
+            .build();
+    var unknown = UnknownFieldSet.newBuilder().addField(1000, field).build();
+    var section = SectionSummary.newBuilder().setName("floor");
+    var event = EventSummary.newBuilder().addSections(section).addSections(section);
+    var response = Response.newBuilder().setOutcomeValue(99).setEvent(event);
+    byte[] expected = JsonResponseWriter.encodeResponse(response.build());
+
+    event.setSections(0, section.setUnknownFields(unknown)).setUnknownFields(unknown);
+    response.setEvent(event).setUnknownFields(unknown);
+
+    assertThat(JsonResponseWriter.encodeResponse(response.build()))
+        .isEqualTo(expected)
+        .asString(UTF_8)
+        .startsWith("{\"outcome\":\"99\"");
   }
 
   @Test
