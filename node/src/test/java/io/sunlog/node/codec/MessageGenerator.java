@@ -151,8 +151,8 @@ public final class MessageGenerator {
         new Message.ProxyCommands(
             nextCount(),
             CommandBatch.of(BatchOrigin.NONE, nextCommand(), random.nextLong()),
-            random.nextLong(),
-            nextCount()),
+            nextSigned(),
+            nextSigned()),
         new Message.ProxyQueries(
             nextCount(),
             List.of(
@@ -176,10 +176,10 @@ public final class MessageGenerator {
         new Message.ReleaseRequest(nextCount(), nextIndexes()),
         new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(
-            nextReplica(), random.nextLong(), nextCount(), random.nextBoolean(), random.nextInt(4)),
+            nextReplica(), random.nextLong(), nextSigned(), random.nextBoolean(), random.nextInt(4)),
         new Message.ProbeReply(
             random.nextLong(),
-            nextCount(),
+            nextSigned(),
             nextCount(),
             random.nextBoolean() ? Message.ProbeReply.NOT_LEADER : nextCount(),
             nextPosition(),
@@ -459,9 +459,20 @@ public final class MessageGenerator {
     return bytes;
   }
 
-  /** Returns a non-negative value with a uniformly distributed bit length. */
+  /** Returns a non-negative value with a uniformly distributed bit length, or an extreme. */
   private long nextCount() {
-    return random.nextLong() >>> (1 + random.nextInt(63));
+    long bits = random.nextInt(16) == 0 ? -1 : random.nextLong();
+    return random.nextInt(16) == 0 ? 0 : bits >>> (1 + random.nextInt(63));
+  }
+
+  /** Includes the rounds of a leader's term confirmation, which start at the least value. */
+  private long nextSigned() {
+    return switch (random.nextInt(4)) {
+      case 0 -> Long.MIN_VALUE + random.nextInt(3);
+      case 1 -> Long.MAX_VALUE;
+      case 2 -> -nextCount();
+      default -> nextCount();
+    };
   }
 
   private int nextSmallCount() {
