@@ -25,9 +25,11 @@ final class AmbiguousLines {
           "(?iu)(total(s|e|es|t)?|totaal|summe|(?<!\\p{L})(sum|suma|summa|somme))(?!\\p{L})"
               + "|gesamt|ergebnis|[合小総總总集] ?[計计]|(?<!\\p{L})[計计](?!\\p{L})|汇总|합계|소계|요약");
 
-  /** Such a name is not a caption in any language: A, AAA, 12, B2, Row 7. */
+  /** Such a name is not a caption in any language: A, AAA, VII, 12, B2, Row 7, Fila C. */
   private static final Pattern ROW_LABEL =
-      Pattern.compile("(?i)[a-z]{1,2}|([a-z])\\1+|\\P{Nd}*\\p{Nd}+\\p{L}?|row [a-z]{1,3}");
+      Pattern.compile(
+          "(?i)(\\p{L}+ )?([\\p{L}&&\\P{IsHan}]|([a-z])\\3+)\\p{IsHan}?|[a-z]{2}|[ivx]+"
+              + "|\\P{Nd}*\\p{Nd}+\\p{L}?|row [a-z]{1,3}");
 
   /** Such a label is not a heading in any language: 12, B2, 12A, C. */
   private static final Pattern SEAT_LABEL =
@@ -45,9 +47,10 @@ final class AmbiguousLines {
           List.of(Column.SECTION, Column.ROW),
           List.of(Column.SECTION, Column.CATEGORY));
 
-  private record Group(int lineCount, long seatCount) {
-    Group addGroup(Group other) {
-      return new Group(lineCount + other.lineCount, seatCount + other.seatCount);
+  private record Group(int firstIndex, int lastIndex, int lineCount, long seatCount) {
+    Group addGroup(Group later) {
+      return new Group(
+          firstIndex, later.lastIndex, lineCount + later.lineCount, seatCount + later.seatCount);
     }
   }
 
@@ -73,7 +76,7 @@ final class AmbiguousLines {
       prefixSums[index + 1] = prefixSums[index] + seatCounts[index];
       for (List<Column> columns : GROUP_COLUMNS) {
         groups.merge(
-            createGroupKey(line, columns), new Group(1, seatCounts[index]), Group::addGroup);
+            createGroupKey(line, columns), new Group(index, index, 1, seatCounts[index]), Group::addGroup);
       }
       if (!line.hasValue(Column.SEAT) || SEAT_LABEL.matcher(line.getText(Column.SEAT)).matches()) {
         sectionsWithSeatLabels.add(line.getText(Column.SECTION));
@@ -161,33 +164,73 @@ final class AmbiguousLines {
       return false;
     }
     // Rows of equal length are no evidence, but a caption can repeat the value of one line.
-    int minLineCount = hasRowLabel ? 2 : 1;
-    return isSumOfOwnGroup(index, value, minLineCount)
-        || isSumOfOtherGroup(line, value, minLineCount)
-        || (!hasRowLabel && isSumOfAdjacentLines(index, value));
+    return hasRowLabel
+        ? isSumOfOwnGroup(index, value, true) || isFirstLineOfSummary(index)
+        : isSumOfOwnGroup(index, value, false)
+            || countOtherGroups(line, value, 1) > 0
+            || isSumOfAdjacentLines(index, value);
   }
 
-  private boolean isSumOfOwnGroup(int index, long value, int minLineCount) {
+  /** A line with a row label must precede or follow several lines, unlike a row's middle block. */
+  private boolean isSumOfOwnGroup(int index, long value, boolean hasRowLabel) {
     return GROUP_COLUMNS.stream()
         .map(columns -> getGroup(createGroupKey(lines.get(index), columns)))
-        .anyMatch(
-            group ->
-                group.lineCount() > minLineCount && group.seatCount() - seatCounts[index] == value);
+        .filter(group -> group.lineCount() > (hasRowLabel ? 2 : 1))
+        .filter(group -> !hasRowLabel || index == group.firstIndex() || index == group.lastIndex())
+        .anyMatch(group -> group.seatCount() - seatCounts[index] == value);
   }
 
-  private boolean isSumOfOtherGroup(ManifestLine line, long value, int minLineCount) {
+  /** A summary is a section in which each line equals another section or category. */
+  private boolean isFirstLineOfSummary(int index) {
+    ManifestLine line = lines.get(index);
+    Group section = getGroup(createGroupKey(line, List.of(Column.SECTION)));
+    if (index != section.firstIndex()) {
+      return false;
+    }
+    Map<Long, Integer> lineCountsByValue = new HashMap<>();
+    for (int other = index; other <= section.lastIndex(); other++) {
+      if (haveSameSection(index, other)) {
+        long value = seatCounts[other];
+        if (lineCountsByValue.merge(value, 1, Integer::sum) > countOtherGroups(line, value, 1)) {
+          return false;
+        }
+      }
+    }
+    return lineCountsByValue.keySet().stream()
+        .anyMatch(value -> countOtherGroups(line, value, 2) > 0);
+  }
+
+  private long countOtherGroups(ManifestLine line, long value, int minLineCount) {
     List<List<Object>> ownKeys =
         GROUP_COLUMNS.stream().map(columns -> createGroupKey(line, columns)).toList();
     return groupsBySeatCount.getOrDefault(value, List.of()).stream()
-        .anyMatch(
+        .filter(
             entry ->
-                entry.getValue().lineCount() >= minLineCount && !ownKeys.contains(entry.getKey()));
+                entry.getValue().lineCount() >= minLineCount && !ownKeys.contains(entry.getKey()))
+        .count();
   }
 
   private boolean isSumOfAdjacentLines(int index, long value) {
     return value > 0
-        && (Arrays.binarySearch(prefixSums, prefixSums[index] - value) >= 0
-            || Arrays.binarySearch(prefixSums, prefixSums[index + 1] + value) >= 0);
+        && (isSumBoundary(index, prefixSums[index] - value)
+            || isSumBoundary(index, prefixSums[index + 1] + value));
+  }
+
+  /** A line without a row is a section, whose sum does not begin or end inside another one. */
+  private boolean isSumBoundary(int index, long prefixSum) {
+    int boundary = Arrays.binarySearch(prefixSums, prefixSum);
+    return boundary >= 0
+        && (lines.get(index).hasValue(Column.ROW)
+            || boundary == 0
+            || boundary == lines.size()
+            || !haveSameSection(boundary - 1, boundary));
+  }
+
+  private boolean haveSameSection(int index, int otherIndex) {
+    return lines
+        .get(index)
+        .getText(Column.SECTION)
+        .equals(lines.get(otherIndex).getText(Column.SECTION));
   }
 
   private Group getGroup(List<Object> key) {

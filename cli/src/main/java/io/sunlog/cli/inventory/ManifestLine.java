@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.text.Normalizer;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +39,15 @@ record ManifestLine(
     AISLE_AFTER("aisle after"),
     NOT_A_SUM("not a sum");
 
+    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+    private static final Map<String, Column> COLUMNS_BY_HEADING = new HashMap<>();
+
+    static {
+      for (Column column : values()) {
+        column.headings.forEach(text -> COLUMNS_BY_HEADING.put(normalizeHeading(text), column));
+      }
+    }
+
     @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
     private final List<String> headings;
 
@@ -48,12 +57,7 @@ record ManifestLine(
 
     /** Ignores case, spaces and punctuation. */
     static Optional<Column> findByHeading(String heading) {
-      String key = normalizeHeading(heading);
-      return Arrays.stream(values())
-          .filter(
-              column ->
-                  column.headings.stream().map(Column::normalizeHeading).anyMatch(key::equals))
-          .findFirst();
+      return Optional.ofNullable(COLUMNS_BY_HEADING.get(normalizeHeading(heading)));
     }
 
     String getHeading() {
@@ -61,7 +65,7 @@ record ManifestLine(
     }
 
     private static String normalizeHeading(String heading) {
-      return heading.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
+      return PUNCTUATION.matcher(heading.toLowerCase(Locale.ROOT)).replaceAll("");
     }
   }
 

@@ -85,9 +85,10 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
         ignoredHeadings.add(header.get(i));
       }
     }
+    Map<Integer, Column> headerColumns = findColumnsByIndex(header);
     List<ManifestLine> lines = new ArrayList<>();
     for (List<String> cells = reader.readRecord(); !cells.isEmpty(); cells = reader.readRecord()) {
-      if (findColumnsByIndex(cells).equals(findColumnsByIndex(header))) {
+      if (findColumnsByIndex(cells).equals(headerColumns)) {
         continue;
       }
       if (cells.size() > header.size()) {

@@ -190,6 +190,13 @@ class SeatManifestTest {
         "seats/Lawn,,500/Lawn East,,400",
         "seats/S,A,10/S,B,10/S,C,10/S,D,20/T,A,10",
         "seats/Box 1,A,4/Box 2,A,4",
+        "seats/Stalls,A,12/Stalls,B,13/Box,A,6/Box,B,6",
+        "seats/Stalls,A,12/Stalls,B,12/Box,A,6/Box,B,6",
+        "seats/S,A,5/S,A,10/S,A,5/S,B,7/T,A,3",
+        "seats,tier/S,A,2,wheelchair/S,A,4,P1/S,A,2,wheelchair/S,B,14,P1/T,C,15,P1",
+        "seats/S,A,20/S,B,20/S,C,20/Standing,,40",
+        "seats/S,VII,20/S,VIII,20/T,Fila A,9/T,Fila B,9",
+        "seats/S,А,20/S,Б,20/T,あ,9/T,い,9/T,A列,7/T,B列,7",
         "seat/Section,Row,7/Seats,A,1/Seats,A,WC",
         "seat,type,parent/S,A,W1,seat,section/T,A,1,seat,section",
       })
@@ -217,6 +224,8 @@ class SeatManifestTest {
           seats/S,A,10/S,Razem,10/T,A,3 | 23 | line 3: row 'Razem' could be a sum
           seats/S,A,10/S,B,11/T,A,3/T,B,4/Razem,S,21/Razem,T,7 | 56 | line 6: row 'S' could be a sum
           seats,tier/S,A,10,P1/T,A,3,P2/U,A,11,P1/V,A,4,P2/Cena,,21 | 49 | line 6: section 'Cena' could be a sum
+          seats/S,A,10/S,B,11/T,A,3/Razem,1,21/Razem,2,3 | 48 | line 5: row '1' could be a sum
+          seats/S,1,10/S,2,12/S,Σ,22/T,1,3 | 47 | line 4: row 'Σ' could be a sum
           seats/S,A,6/S,A,4/S,A,10/S,B,3 | 23 | line 4: row 'A' could be a sum
           seat/S,A,1/S,A,2/S,A,3/S,Razem,3 | 4 | line 5: row 'Razem' could be a sum
           seats/Tribune Total,A,5 | 5 | line 2: section 'Tribune Total' could be a sum
