@@ -24,7 +24,7 @@ def read_first_indexes(cluster):
     return [cluster.send_get(replica, "/v1/log?limit=1")["entries"][0]["index"] for replica in cluster.ids]
 
 
-def start_replicas(cluster, program):
+def start_replicas(cluster, program, replica_ids=None):
     """`cluster up` would give all replicas the same settings."""
     configurations = {}
     for replica in cluster.ids:
@@ -32,6 +32,8 @@ def start_replicas(cluster, program):
             configurations[replica] = json.load(source)
     processes = []
     for replica, configuration in configurations.items():
+        if replica not in (replica_ids or cluster.ids):
+            continue
         path = cluster.get_configuration_path(replica)
         for peer in configuration["replicas"]:
             peer["peer"] = configurations[peer["id"]]["listen"]["peer"]
@@ -66,8 +68,14 @@ def run_test(directory, cleanup):
     old_entries, _ = cluster.read_feed(LARGE_REPLICA, old_indexes[2])
     stop_processes(processes)
 
-    processes = start_replicas(cluster, SUNLOG)
+    small_replicas = cluster.ids[:2]
+    processes = start_replicas(cluster, SUNLOG, small_replicas)
     cleanup.callback(stop_processes, processes)
+    cluster.wait_until_ready(small_replicas)
+    page = cluster.send_get("a-1", "/v1/log?limit=1&from=%d" % old_indexes[2], 20)
+    if page["outcome"] != "unknown":
+        return ["a-1 answered %s for an index that the stopped %s stores" % (page, LARGE_REPLICA)]
+    processes += start_replicas(cluster, SUNLOG, [LARGE_REPLICA])
     cluster.wait_until_ready()
     time.sleep(2)
     log_step("first indexes before the upgrade:", old_indexes, "after:", read_first_indexes(cluster))

@@ -109,6 +109,7 @@ final class DirectoryRecovery {
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }
     IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
+    long expiryIndex = FeedRecovery.recoverExpiryIndex(fileSystem);
     fileSystem.syncDirectory();
 
     LogWriter writer = log.repairLog(options.logSegmentBytes());
@@ -141,7 +142,7 @@ final class DirectoryRecovery {
           index,
           lacksSnapshot ? position : null,
           new Feed(
-              fileSystem, options, feedSegments, detachedFeed, absentIndexes, position.index()),
+              fileSystem, options, feedSegments, detachedFeed, absentIndexes, expiryIndex, position.index()),
           detachedFeed);
     } catch (IOException e) {
       writer.close();

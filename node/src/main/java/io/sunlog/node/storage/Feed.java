@@ -63,7 +63,7 @@ final class Feed implements Closeable {
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
   private IndexSet absentIndexes;
-  private long expiryIndex = 1;
+  private long expiryIndex;
 
   /** The lower of {@link #committedRetentionIndex} and any pin. It never decreases. */
   private long retentionIndex = 1;
@@ -92,6 +92,7 @@ final class Feed implements Closeable {
       List<FeedSegment> recovered,
       DetachedFeed detached,
       IndexSet absentIndexes,
+      long expiryIndex,
       long lastIndex)
       throws IOException {
     this.fileSystem = fileSystem;
@@ -104,6 +105,7 @@ final class Feed implements Closeable {
     this.sizeLimitBytes = options.feedRetentionBytes();
     this.lastIndex = lastIndex;
     this.absentIndexes = absentIndexes;
+    this.expiryIndex = Math.min(expiryIndex, lastIndex + 1);
     recovered.forEach(this::addSegment);
     publishCoverage();
     this.usage = createUsage(computeSizeBytes());

@@ -57,14 +57,20 @@ final class FeedRecovery {
     if (snapshot.term() == 0 && snapshot.index() > 0) {
       AbsentIndexFile.writeIndexes(fileSystem, IndexSet.ofRange(1, snapshot.index()));
     }
-    if (fileSystem.listFiles().contains(RetainedIndexFile.NAME)) {
-      // The indexes that a peer turns out to store are no longer absent.
-      IndexSet deleted = IndexSet.ofRange(1, RetainedIndexFile.readIndex(fileSystem) - 1);
-      AbsentIndexFile.writeIndexes(
-          fileSystem, AbsentIndexFile.readIndexes(fileSystem).withIndexes(deleted));
-      fileSystem.deleteFile(RetainedIndexFile.NAME);
-    }
     return AbsentIndexFile.readIndexes(fileSystem);
+  }
+
+  /**
+   * Returns the first index that version 3 had not deleted, or 1, and deletes its file. The earlier
+   * indexes are not absent, because a peer may store them.
+   */
+  static long recoverExpiryIndex(FileSystem fileSystem) throws IOException {
+    if (!fileSystem.listFiles().contains(RetainedIndexFile.NAME)) {
+      return 1;
+    }
+    long index = RetainedIndexFile.readIndex(fileSystem);
+    fileSystem.deleteFile(RetainedIndexFile.NAME);
+    return index;
   }
 
   /**

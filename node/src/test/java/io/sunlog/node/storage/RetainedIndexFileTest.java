@@ -6,12 +6,13 @@ import io.sunlog.core.log.IndexSet;
 import io.sunlog.core.log.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RetainedIndexFileTest {
   @Test
-  void startKeepsTheDeletedPrefixAbsentAndRemovesTheFile(@TempDir Path path) throws IOException {
+  void deletedPrefixIsAnExpiredGapThatAPeerMayStore(@TempDir Path path) throws IOException {
     FileSystem directory = LocalFileSystem.open(path);
     AbsentIndexFile.writeIndexes(directory, IndexSet.ofRange(70, 79));
     try (TemporaryFile file = new TemporaryFile(directory, RetainedIndexFile.NAME)) {
@@ -19,9 +20,22 @@ class RetainedIndexFileTest {
       file.publishAs(RetainedIndexFile.NAME);
     }
 
-    for (int start = 0; start < 2; start++) {
-      assertThat(FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100)))
-          .isEqualTo(IndexSet.ofRange(1, 49).withIndexes(IndexSet.ofRange(70, 79)));
+    for (long expectedExpiryIndex : new long[] {50, 1}) {
+      IndexSet absent = FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100));
+      long expiryIndex = FeedRecovery.recoverExpiryIndex(directory);
+      try (Feed feed =
+          new Feed(
+              directory,
+              StorageOptions.DEFAULT,
+              List.of(),
+              new DetachedFeed(directory, List.of()),
+              absent,
+              expiryIndex,
+              100)) {
+        assertThat(feed.readRecords(49, 1, 1)).isEqualTo(new FeedReadResult.Missing(1, 100));
+        assertThat(feed.getCoverage().absent()).isEqualTo(IndexSet.ofRange(70, 79));
+        assertThat(feed.getCoverage().expiryIndex()).isEqualTo(expectedExpiryIndex);
+      }
       assertThat(directory.listFiles()).doesNotContain(RetainedIndexFile.NAME);
     }
   }
