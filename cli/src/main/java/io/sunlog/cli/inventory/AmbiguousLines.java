@@ -76,7 +76,9 @@ final class AmbiguousLines {
       prefixSums[index + 1] = prefixSums[index] + seatCounts[index];
       for (List<Column> columns : GROUP_COLUMNS) {
         groups.merge(
-            createGroupKey(line, columns), new Group(index, index, 1, seatCounts[index]), Group::addGroup);
+            createGroupKey(line, columns),
+            new Group(index, index, 1, seatCounts[index]),
+            Group::addGroup);
       }
       if (!line.hasValue(Column.SEAT) || SEAT_LABEL.matcher(line.getText(Column.SEAT)).matches()) {
         sectionsWithSeatLabels.add(line.getText(Column.SECTION));

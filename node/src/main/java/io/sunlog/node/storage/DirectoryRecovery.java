@@ -142,7 +142,13 @@ final class DirectoryRecovery {
           index,
           lacksSnapshot ? position : null,
           new Feed(
-              fileSystem, options, feedSegments, detachedFeed, absentIndexes, expiryIndex, position.index()),
+              fileSystem,
+              options,
+              feedSegments,
+              detachedFeed,
+              absentIndexes,
+              expiryIndex,
+              position.index()),
           detachedFeed);
     } catch (IOException e) {
       writer.close();

@@ -176,7 +176,11 @@ public final class MessageGenerator {
         new Message.ReleaseRequest(nextCount(), nextIndexes()),
         new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(
-            nextReplica(), random.nextLong(), nextSigned(), random.nextBoolean(), random.nextInt(4)),
+            nextReplica(),
+            random.nextLong(),
+            nextSigned(),
+            random.nextBoolean(),
+            random.nextInt(4)),
         new Message.ProbeReply(
             random.nextLong(),
             nextSigned(),
