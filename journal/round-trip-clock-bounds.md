@@ -57,3 +57,13 @@ A successor starts from its predecessor's log time, with that one's unproven gai
 A peer counts from 1 s after its first reply. [WRONG-18](wrong-18-fast-clocks-end-holds.md) and [OTHER-57](other-57-slow-peer-lengthens-holds.md) have the cases that no design can end.
 
 **Tests.** `LogClockTest` checks both properties under random delays and rates. The planted bugs are `jitter-counts-as-drift`, `unproven-gain-confirmed`, `entry-keeps-clock-floor` and `stopped-peer-slows-log-time`.
+
+## Successive fast leaders: options that were considered, and not built
+
+A [reviewer](review-of-impossible-rows.md) showed that the gains of successive leaders add up (WRONG-18).
+
+| Option | Objection |
+|---|---|
+| Log time stands still for 100 ms at each takeover | It covers the test's 41 ms, but not a faster clock or a longer round trip. Every hold is then later by 100 ms for each handoff |
+| The successor discards the gain that it can prove against its own boot clock, from the log times in the leaders' heartbeat replies | A gain below their round trip stays unproven, and still adds up between two distant replicas |
+| It discards the gain that it cannot exclude, from the same samples, up to 1 s | This looks sound, and costs about a round trip for each takeover. It needs the tests of lateness and a review, and is the one to try |
