@@ -35,18 +35,16 @@ public final class PendingResults {
 
   /**
    * Removes the positions that already have an outcome from {@code results}, and passes the rest to
-   * the sink. Returns whether there were any.
+   * the sink.
    */
-  public boolean deliverResults(ResultBatch results) {
+  public void deliverResults(ResultBatch results) {
     synchronized (this) {
       results.claimPositions(unanswered);
       completed = unanswered.isEmpty();
     }
-    if (results.getCount() == 0) {
-      return false;
+    if (results.getCount() > 0) {
+      sink.acceptResults(results);
     }
-    sink.acceptResults(results);
-    return true;
   }
 
   /** Delivers {@code outcome} for every position that has none, and returns what it delivered. */

@@ -31,19 +31,19 @@ public final class QueryBatch {
     private long sizeBytes;
 
     /**
-     * Adds {@code query}, and returns its position.
+     * Adds {@code query} at the next position.
      *
      * @param scope the result of {@link StateMachine#getQueryScope}
      */
-    public int addQuery(byte[] query, long scope) {
+    public void addQuery(byte[] query, long scope) {
       sizeBytes += query.length;
-      return addPosition(query, scope);
+      addPosition(query, scope);
     }
 
-    /** Adds a {@link Request.ReadBarrier}, and returns its position. */
-    public int addBarrier() {
+    /** Adds a {@link Request.ReadBarrier}. */
+    public void addBarrier() {
       barrierCount++;
-      return addPosition(null, StateMachine.GLOBAL_SCOPE);
+      addPosition(null, StateMachine.GLOBAL_SCOPE);
     }
 
     public int getCount() {
@@ -59,10 +59,9 @@ public final class QueryBatch {
       return new QueryBatch(this, callerTime, sink);
     }
 
-    private int addPosition(byte @Nullable [] query, long scope) {
+    private void addPosition(byte @Nullable [] query, long scope) {
       slots.addInt(findOrAddSlot(scope));
       queries.add(query);
-      return queries.size() - 1;
     }
 
     private int findOrAddSlot(long scope) {
