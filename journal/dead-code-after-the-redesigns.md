@@ -2,7 +2,7 @@
 
 **Problem.** `core` and `node` were to end about 3,000 lines smaller than at 30b2e9ac (51,683 lines). The redesigns had
 removed 1,623. The guess was that they had left about 1,400 lines of unused or repeated code. **That guess was wrong:
-this search found 273.** The rest cannot go without removing a mechanism, and so changing behaviour.
+this search found 277.** The rest cannot go without removing a mechanism, and so changing behaviour.
 
 ## Search
 
@@ -22,7 +22,7 @@ this search found 273.** The rest cannot go without removing a mechanism, and so
 | `RecordFile` for the three files that are overwritten in place; one method each to publish and to read a header file; seven members without a caller in production | -110 |
 | `PeerTable` counts and collects peers for about 25 callers, and `ReplicaSets` filters a set | -33 |
 | Constructors and methods that only tests called; `ProtocolLoop` and `FeedAccess` take their one collaborator in place of six functions | -127 |
-| Results that no caller used | -3 |
+| Results that no caller used, and two fields that the second row left unused | -7 |
 
 Of the 127, the 25 of `Heartbeat.withEpoch` are now in a test helper. Shared code gained less than its repetition
 suggested: the helpers for the storage files and the peer table take back much of what their callers lose.

@@ -11,7 +11,6 @@ import java.util.Arrays;
 final class LinkProbe {
   private static final long MAX_REQUEST_ROUND_TRIP_NANOS = 1000 * Timeouts.MILLISECOND;
 
-  private final ReplicaContext context;
   private final long probeId;
   private final ReplicaContext.Stopwatch sinceStart;
 
@@ -23,7 +22,6 @@ final class LinkProbe {
 
   /** Asks {@code sender} to send {@code sizeBytes} to each member of the set {@code recipients}. */
   LinkProbe(ReplicaContext context, LocalState local, int sender, int recipients, int sizeBytes) {
-    this.context = context;
     probeId = context.getRandom().nextLong();
     sinceStart = context.startStopwatch();
     latencyNanos = new long[context.getReplicaCount()];
