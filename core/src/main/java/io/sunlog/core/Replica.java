@@ -189,7 +189,7 @@ public final class Replica {
             applier,
             administrator,
             new DisasterRecovery(
-                context, local, recovery, candidate, () -> applier.getState().getLostIndexes()));
+                context, local, recovery, candidate, takeover, () -> applier.getState().getLostIndexes()));
     gateway =
         new Gateway(
             context,

@@ -46,10 +46,15 @@ public interface StateMachine {
   /**
    * Returns {@code command} with {@code moveIndex} applied to each log index that it names,
    * computed without state. A disaster recovery executes the last commands of a log at new indexes.
-   * Override it if commands name ids that {@link #apply} derives from its {@code index}.
+   * Return {@code command} if it names no id that {@link #apply} derives from its {@code index}.
+   *
+   * @throws UnsupportedOperationException by default, so that a recovery with such commands is
+   *     refused instead of changing their results
    */
   default byte[] moveCommand(byte[] command, LongUnaryOperator moveIndex) {
-    return command;
+    throw new UnsupportedOperationException(
+        getClass().getName()
+            + " must override moveCommand, and return the command if it names no log index");
   }
 
   /**

@@ -162,11 +162,6 @@ public final class Candidate {
         stalls.hasRecentOwnStall() ? Candidacy.UNKNOWN_DISTANCE : leaderDistanceMillis);
   }
 
-  /** Returns the last entry that would keep its index if this replica led a recovery. */
-  long findCertainIndex() {
-    return takeover.getCertainPrefix().findLastIndex();
-  }
-
   /** Lets this replica ask all replicas to elect it although data may be lost. */
   public void confirmRecovery() {
     confirmedEpoch = local.metadata().getEpoch();

@@ -8,6 +8,7 @@ import io.sunlog.core.log.LogPosition;
 import io.sunlog.core.message.Candidacy;
 import io.sunlog.core.peer.PeerTable;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.RecoveryToken;
 import io.sunlog.core.request.Request;
@@ -28,6 +29,7 @@ public final class DisasterRecovery {
   private final LocalState local;
   private final Recovery recovery;
   private final Candidate candidate;
+  private final RecoveryTakeover takeover;
   private final Supplier<IndexSet> lostIndexes;
   private @Nullable Loss offeredLoss;
   private long offeredRandomBits;
@@ -37,11 +39,13 @@ public final class DisasterRecovery {
       LocalState local,
       Recovery recovery,
       Candidate candidate,
+      RecoveryTakeover takeover,
       Supplier<IndexSet> lostIndexes) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
     this.candidate = candidate;
+    this.takeover = takeover;
     this.lostIndexes = lostIndexes;
   }
 
@@ -131,7 +135,7 @@ public final class DisasterRecovery {
     return new Loss(
         local.metadata().getEpoch().term(),
         local.log().getLastPosition(),
-        candidate.findCertainIndex());
+        takeover.getCertainPrefix().findLastIndex());
   }
 
   private Outcome describeLoss() {
@@ -164,8 +168,13 @@ public final class DisasterRecovery {
           "the gateway does not reach %s, which has the most up-to-date log; connect all replicas"
               .formatted(context.getReplicaId(bestPeer.replica())));
     }
+    try {
+      takeover.checkTailIsMovable();
+    } catch (RuntimeException failure) {
+      return new Outcome.Refused("the uncertain commands cannot move to new indexes: " + failure);
+    }
     return createCompletion(
-        candidate.findCertainIndex(),
+        takeover.getCertainPrefix().findLastIndex(),
         "Empty, damaged or old disks: "
             + describeFlaggedReplicas()
             + ". "
@@ -178,7 +187,7 @@ public final class DisasterRecovery {
   }
 
   private String describeKeptLog() {
-    long certainIndex = candidate.findCertainIndex();
+    long certainIndex = takeover.getCertainPrefix().findLastIndex();
     long lastIndex = local.log().getLastIndex();
     String text =
         "The most up-to-date surviving log, on %s, ends at index %d. A recovery keeps that log."

@@ -14,6 +14,7 @@ import io.sunlog.core.state.Metadata;
 import io.sunlog.core.state.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Moves the winner of a recovery to a new index range, and then lets it lead.
@@ -65,6 +66,15 @@ public final class RecoveryTakeover {
   public long planElection() {
     certainIndex = certainPrefix.findLastIndex();
     return local.terms().getTerm() + Metadata.MIN_RECOVERY_TERM_STEP;
+  }
+
+  /** Throws what {@code StateMachine.moveCommand} would throw for an uncertain command. */
+  public void checkTailIsMovable() {
+    long firstIndex = Math.max(certainPrefix.findLastIndex(), log.getCommitIndex()) + 1;
+    TailMover mover = new TailMover(applier.getEmptyStateMachine(), context.getSelf());
+    log.getEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE).stream()
+        .flatMap(entry -> entry.expandCommands().stream())
+        .forEach(entry -> mover.movePayload(entry.decodePayload(), LongUnaryOperator.identity()));
   }
 
   /** Starts after this replica has won the current term. */

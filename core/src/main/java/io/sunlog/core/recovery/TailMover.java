@@ -45,7 +45,7 @@ record TailMover(StateMachine stateMachine, int leader) {
   }
 
   /** Returns null if the bytes stay, as those of an earlier release must: they have no encoder. */
-  private @Nullable Payload movePayload(Payload payload, LongUnaryOperator moveIndex) {
+  @Nullable Payload movePayload(Payload payload, LongUnaryOperator moveIndex) {
     return switch (payload) {
       case Payload.ClientCommand client ->
           new Payload.ClientCommand(

@@ -17,6 +17,12 @@ import io.sunlog.core.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StateMachineFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +36,7 @@ class MovedTailTest extends Scenario {
   private static final String BUYER = "ada";
   private static final int REFUNDED_SEAT = SEAT + 1;
 
+  private boolean overridesMoveCommand = true;
   private long certainIndex;
   private Request purchase;
   private Call sale;
@@ -37,6 +44,7 @@ class MovedTailTest extends Scenario {
 
   @BeforeEach
   void loseAllDisksButOne() {
+    builder.setStateMachines(_ -> createFactory());
     startCluster();
     certainIndex = cluster.getStatus(TOKYO_1).lastIndex();
     network.dropMessages(revealsCommitOf(certainIndex + 1));
@@ -117,6 +125,53 @@ class MovedTailTest extends Scenario {
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     assertThat(readSeat(LONDON_1, REFUNDED_SEAT)).isEqualTo(SEAT_STATE_FREE);
     healAndCheckHistory();
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.sunlog.simulator.scenario.Interruptions#listSeeds")
+  void saleSurvivesAnInterruptedRecovery(int seed) {
+    cluster.submitRequest(LONDON_1, new Recover(true));
+
+    Interruptions.interruptElections(cluster, seed);
+
+    cluster.runFor(ofSeconds(10));
+    if (cluster.findLeader() == Membership.NO_REPLICA) {
+      awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    }
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(readSeat(LONDON_1, REFUNDED_SEAT)).isEqualTo(SEAT_STATE_FREE);
+    healAndCheckHistory();
+  }
+
+  /** With its former id, the purchase would find no hold, and the refund no order. */
+  @Test
+  void recoveryIsRefusedUntilTheStateMachineOverridesMoveCommand() {
+    overridesMoveCommand = false;
+
+    assertRefused(cluster.submitRequest(LONDON_1, new Recover(true)), "must override moveCommand");
+
+    overridesMoveCommand = true;
+    getReplica(TOKYO_2).restartProcess();
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(readSeat(LONDON_1, REFUNDED_SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  private StateMachineFactory createFactory() {
+    return wrapTarget(StateMachineFactory.class, new InventoryFactory());
+  }
+
+  private <T> T wrapTarget(Class<T> type, T target) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("moveCommand") && !overridesMoveCommand) {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          }
+          Object result = method.invoke(target, arguments);
+          return result instanceof StateMachine machine ? wrapTarget(StateMachine.class, machine) : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private List<AppliedEntry> listEntriesAfter(long index) {

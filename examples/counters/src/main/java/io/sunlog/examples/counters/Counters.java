@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /** Named counters. A command is the name of the counter to increment, a query the one to read. */
 public final class Counters implements StateMachine {
@@ -27,6 +28,11 @@ public final class Counters implements StateMachine {
   @Override
   public byte[] executeQuery(byte[] query) {
     return counts.getOrDefault(new String(query, UTF_8), 0L).toString().getBytes(UTF_8);
+  }
+
+  @Override
+  public byte[] moveCommand(byte[] command, LongUnaryOperator moveIndex) {
+    return command; // A counter's name contains no log index.
   }
 
   @Override
