@@ -189,7 +189,12 @@ public final class Replica {
             applier,
             administrator,
             new DisasterRecovery(
-                context, local, recovery, candidate, takeover, () -> applier.getState().getLostIndexes()));
+                context,
+                local,
+                recovery,
+                candidate,
+                takeover,
+                () -> applier.getState().getLostIndexes()));
     gateway =
         new Gateway(
             context,

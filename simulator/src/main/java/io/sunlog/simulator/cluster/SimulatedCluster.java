@@ -363,7 +363,7 @@ public final class SimulatedCluster {
     writeResults.checkResults(getAppliedEntries(), environment.logs::isDiscarded);
     FeedTranslator feed = new FeedTranslator(Environment.CLUSTER_ID, environment.membership);
     var entries = getAppliedEntries().stream().map(feed::translateEntry).toList();
-    MovedWrites movedWrites = new MovedWrites(getAppliedEntries(), feed);
+    MovedWrites movedWrites = new MovedWrites(environment.logs, feed);
     List<Operation> operations = new ArrayList<>();
     for (var recorded : history) {
       Operation operation = recorded.call().createOperation(recorded.request(), getNowNanos());

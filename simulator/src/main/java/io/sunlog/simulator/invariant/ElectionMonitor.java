@@ -1,14 +1,13 @@
 package io.sunlog.simulator.invariant;
 
+import io.sunlog.core.log.Epoch;
 import io.sunlog.core.message.FastBallot;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** Checks the votes that one start of a replica casts, and the elections that it wins. */
 final class ElectionMonitor {
@@ -19,7 +18,7 @@ final class ElectionMonitor {
   private final int self;
   private final long bootId;
   private final Map<Long, Integer> votersByTerm = new HashMap<>();
-  private final Set<Long> unanimousTerms = new HashSet<>();
+  private final Map<Long, Long> epochIdsByTerm = new HashMap<>();
   private final Map<FastBallot, Integer> votersByFastBallot = new HashMap<>();
   private final Map<Long, FastBallot> ownFastVotesByTerm = new HashMap<>();
 
@@ -35,13 +34,13 @@ final class ElectionMonitor {
   }
 
   boolean hasSeenUnanimousElection() {
-    return !unanimousTerms.isEmpty();
+    return !epochIdsByTerm.isEmpty();
   }
 
   /** Observes a request that this replica sends or receives. */
   void observeVoteRequest(Message.VoteRequest request) {
     if (!request.bootIds().isEmpty()) {
-      unanimousTerms.add(request.term());
+      epochIdsByTerm.put(request.term(), Epoch.deriveId(request.term(), request.bootIds()));
     }
   }
 
@@ -52,7 +51,7 @@ final class ElectionMonitor {
   }
 
   void observeVote(long term) {
-    if (!unanimousTerms.contains(term)) {
+    if (!epochIdsByTerm.containsKey(term)) {
       promotion.requireVoter("voted in term " + term);
     }
   }
@@ -96,7 +95,7 @@ final class ElectionMonitor {
           "%s won term %d with %d votes, not %d"
               .formatted(membership.getId(self), term, voteCount, requiredCount));
     }
-    logs.observeElectionWinner(term, self, voters);
+    logs.observeElectionWinner(term, self, voters, epochIdsByTerm.get(term));
     logs.getCoverage().countState(RareState.ELECTION_WON);
     if (fast) {
       logs.getCoverage()

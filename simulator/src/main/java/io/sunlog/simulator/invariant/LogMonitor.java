@@ -46,12 +46,15 @@ public final class LogMonitor {
   private final List<AppliedEntry> applied = new ArrayList<>();
   private final NavigableMap<Long, Integer> winnersByTerm = new TreeMap<>();
   private final Map<Long, Integer> votersByTerm = new HashMap<>();
+  private final Set<Long> wonEpochIds = new HashSet<>();
   private final RollbackAudit rollbacks;
   private final TermLeaseMonitor termLeases;
   private final ReadMonitor reads;
   private final GrantMonitor grants;
   private final Set<Long> discardedIndexes = new HashSet<>();
   private final NavigableSet<Long> usedIndexes = new TreeSet<>();
+  private final Map<LogPosition, AppliedEntry> discardedRecords = new HashMap<>();
+  private final Map<Long, LogPosition> formerPositionsByIndex = new HashMap<>();
   private EntryNode newest;
   private boolean recoveryLossAccepted;
   private boolean forkAccepted;
@@ -101,8 +104,20 @@ public final class LogMonitor {
         .filter(other -> other > index)
         .forEach(discardedIndexes::add);
     committed.removeIf(node -> node.getIndex() > index);
+    applied.stream()
+        .filter(record -> record.entry().getIndex() > index)
+        .forEach(record -> discardedRecords.put(record.entry().getPosition(), record));
     applied.removeIf(record -> record.entry().getIndex() > index);
     reads.resetState(applied);
+  }
+
+  void observeMove(LogPosition formerPosition, long index) {
+    formerPositionsByIndex.put(index, formerPosition);
+  }
+
+  /** Returns the earlier execution of the entry that a recovery has moved to {@code index}. */
+  public @Nullable AppliedEntry findFormerExecution(long index) {
+    return discardedRecords.get(formerPositionsByIndex.get(index));
   }
 
   /** Lets each later recovery discard the commits that its winner lacks. */
@@ -387,8 +402,9 @@ public final class LogMonitor {
     return votersByTerm.getOrDefault(term, ReplicaSets.EMPTY);
   }
 
-  void observeElectionWinner(long term, int winner, int voters) {
-    if (recoveryLossAccepted && ReplicaSets.countMembers(voters) == membership.getReplicaCount()) {
+  /** {@code epochId} is null unless all replicas had to vote. */
+  void observeElectionWinner(long term, int winner, int voters, @Nullable Long epochId) {
+    if (epochId != null && wonEpochIds.add(epochId) && recoveryLossAccepted) {
       // No surviving disk may know the terms of an earlier recovery.
       winnersByTerm.tailMap(term, true).clear();
       votersByTerm.keySet().removeIf(other -> other >= term);

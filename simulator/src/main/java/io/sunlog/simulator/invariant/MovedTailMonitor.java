@@ -42,6 +42,7 @@ final class MovedTailMonitor {
         throw new InvariantViolation(
             Kind.LOG_MISMATCH, "a recovery moves entry %s to %s".formatted(original, entry));
       }
+      logs.observeMove(original.getPosition(), entry.getIndex());
       commitEntry(Objects.requireNonNull(lastApplied), entry);
     }
   }

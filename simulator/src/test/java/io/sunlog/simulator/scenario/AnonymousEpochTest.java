@@ -1,29 +1,23 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
 import io.sunlog.core.log.Epoch;
 import io.sunlog.core.message.Message;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.node.storage.Storage;
-import io.sunlog.node.storage.StorageIdentity;
-import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.platform.commons.support.ReflectionSupport;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A log to which an earlier release gave no id gets one, once all its replicas are voters. */
 class AnonymousEpochTest extends Scenario {
@@ -35,7 +29,7 @@ class AnonymousEpochTest extends Scenario {
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
     cluster.runFor(ofSeconds(1));
     for (int replica : getAllReplicas()) {
-      eraseEpochId(replica);
+      LegacyEpochs.eraseEpochId(cluster, replica);
     }
   }
 
@@ -103,6 +97,19 @@ class AnonymousEpochTest extends Scenario {
     healAndCheckHistory();
   }
 
+  @ParameterizedTest
+  @MethodSource("io.sunlog.simulator.scenario.Interruptions#listSeeds")
+  void interruptedElectionEndsInOneEpoch(int seed) {
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    Interruptions.interruptElections(cluster, seed);
+
+    healAndCheckHistory();
+    cluster.runFor(ofSeconds(5));
+    assertThat(listEpochs(getAllReplicas())).hasSize(1);
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
   private void assertEpochIsIdentified() {
     assertThat(listEpochs(getAllReplicas())).hasSize(1).noneMatch(Epoch::isAnonymous);
   }
@@ -112,26 +119,5 @@ class AnonymousEpochTest extends Scenario {
         .mapToObj(replica -> cluster.getStatus(replica).peers().get(replica).heartbeat().epoch())
         .distinct()
         .toList();
-  }
-
-  private void eraseEpochId(int replica) throws IOException {
-    try (Storage storage =
-        Storage.open(
-            getReplica(replica).getFileSystem(),
-            new StorageIdentity("simulation", cluster.getMembership().getId(replica)),
-            new StorageOptions(
-                4096, 4096, Long.MAX_VALUE, Duration.ofDays(1), InstantSource.fixed(Instant.EPOCH)),
-            _ -> {})) {
-      Metadata metadata = Metadata.decodeMetadata(storage.getRecoveredState().metadata());
-      metadata.enterEpoch(Epoch.createRoot(Epoch.ANONYMOUS_ID, metadata.getEpoch().term()));
-      Method takeChanges =
-          ReflectionSupport.findMethod(Metadata.class, "takeChanges").orElseThrow();
-      byte[] encoded = (byte[]) ReflectionSupport.invokeMethod(takeChanges, metadata);
-      storage.execute(
-          DiskRequest.Queue.LOG,
-          List.of(
-              new DiskRequest.Write(1, encoded, null, DiskRequest.Write.NO_TRUNCATION, List.of())),
-          _ -> {});
-    }
   }
 }

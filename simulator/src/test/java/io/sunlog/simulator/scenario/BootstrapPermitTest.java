@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** With a configured log id, a cluster forms once, and only if every disk has the permission. */
 class BootstrapPermitTest extends Scenario {
@@ -104,6 +106,20 @@ class BootstrapPermitTest extends Scenario {
     restartWithPermits(getAllReplicas());
     cluster.awaitReady();
     cluster.runFor(ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.sunlog.simulator.scenario.Interruptions#listSeeds")
+  void interruptedBootstrapCompletes(int seed) throws IOException {
+    builder.setSeed(seed);
+    startProcesses();
+    restartWithPermits(getAllReplicas());
+
+    Interruptions.interruptElections(cluster, seed);
+
+    cluster.awaitReady();
+    createEvent();
+    healAndCheckHistory();
   }
 
   private void restartWithPermits(int... replicas) throws IOException {

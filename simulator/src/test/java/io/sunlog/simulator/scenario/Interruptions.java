@@ -31,7 +31,10 @@ final class Interruptions {
         case 2 -> cluster.getReplica(victim).pauseProcess();
         case 3 -> cluster.getNetwork().isolateReplicas(victim);
         case 4 -> cluster.getReplicas().forEach(SimulatedReplica::losePower);
-        default -> cluster.getReplicas().stream().filter(_ -> random.nextBoolean()).forEach(SimulatedReplica::losePower);
+        default ->
+            cluster.getReplicas().stream()
+                .filter(_ -> random.nextBoolean())
+                .forEach(SimulatedReplica::losePower);
       }
       if (random.nextBoolean()) {
         cluster.runFor(ofMillis(random.nextInt(1500)));

@@ -14,19 +14,19 @@ import io.sunlog.core.log.Payload;
 import io.sunlog.core.quorum.Membership;
 import io.sunlog.core.request.Outcome;
 import io.sunlog.core.request.Request.Recover;
+import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -169,7 +169,9 @@ class MovedTailTest extends Scenario {
             return InvocationHandler.invokeDefault(proxy, method, arguments);
           }
           Object result = method.invoke(target, arguments);
-          return result instanceof StateMachine machine ? wrapTarget(StateMachine.class, machine) : result;
+          return result instanceof StateMachine machine
+              ? wrapTarget(StateMachine.class, machine)
+              : result;
         };
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }

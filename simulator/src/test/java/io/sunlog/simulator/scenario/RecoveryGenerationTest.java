@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,10 @@ import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each recovery has its own epoch and index range, whatever the surviving disks remember. */
 class RecoveryGenerationTest extends Scenario {
@@ -46,6 +50,33 @@ class RecoveryGenerationTest extends Scenario {
     assertThat(Math.abs(sellSeat(LONDON_1, SEAT).getResponse().getIndex() - lostIndex))
         .isGreaterThan(1_000_000);
     assertFenced(SEOUL, oldDirectory);
+  }
+
+  /** The directory has a higher term and epoch term than the cluster, and a sale of its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void directoryOfAnEarlierReleasesRecoveryIsFenced(boolean anonymous) throws IOException {
+    startCluster();
+    cluster.runFor(ofSeconds(1));
+    MemoryFileSystem survivor = getReplica(LONDON_1).copyDisk();
+    sellSeat(LONDON_1, SEAT);
+    cluster.runFor(ofSeconds(1));
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    getReplica(LONDON_1).restoreFiles(survivor);
+    if (anonymous) {
+      LegacyEpochs.eraseEpochId(cluster, LONDON_1);
+      LegacyEpochs.eraseEpochId(cluster, SEOUL);
+    }
+    LegacyEpochs.recordRecovery(cluster, SEOUL);
+    MemoryFileSystem oldDirectory = getReplica(SEOUL).copyDisk();
+    replaceDisks(getReplicasExcept(LONDON_1));
+    awaitOk(confirmRecovery());
+    long term = cluster.getStatus(cluster.awaitReady()).term();
+
+    assertFenced(SEOUL, oldDirectory);
+
+    assertThat(cluster.getStatus(LONDON_1).term()).isEqualTo(term);
+    assertThat(readSeat(SEOUL, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 
   @Test

@@ -29,6 +29,8 @@ import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The formation of a cluster in which tokyo-1 starts on a restored backup. */
 class RestoredClusterTest extends Scenario {
@@ -77,6 +79,18 @@ class RestoredClusterTest extends Scenario {
     cluster.awaitReady();
     assertThat(getEvents(LEADER_STEPPED_DOWN)).isEmpty();
     createEvent();
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.sunlog.simulator.scenario.Interruptions#listSeeds")
+  void interruptedBootstrapKeepsTheRestoredState(int seed) {
+    Interruptions.interruptElections(cluster, seed);
+
+    cluster.awaitReady();
+    createEvent();
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
+        .isGreaterThan(RESTORED_POSITION.index());
+    healAndCheckHistory();
   }
 
   @Test
