@@ -13,6 +13,7 @@ A model that wrote none of the redesigns traced each one by its events and messa
 | `RegionalReadTest.intentOutlastsSnapshotThatLacksIt` | The phase of the heartbeats | Set-up |
 | `BootstrapTest.firstLeader...` | The test briefly expected a handoff | Since a58f4f76 it expects the step-down, as in 30b2e9ac |
 | `MessageCodecTest.encodesAProbeReply...` | `round` became signed, so 300 is encoded as 600 | Expected bytes |
+| `LentLoopStressTest` | It starts the node of `init` without the server, which delivers the permission to bootstrap | Set-up: it permits the bootstrap |
 
 ## A replaying leader proxied late
 

@@ -60,6 +60,7 @@ class LentLoopStressTest {
       deployment.writeFiles("");
       ServerConfiguration configuration = deployment.loadConfiguration(0);
       ClientSecurity security = configuration.getClientSecurity();
+      SunlogNode.permitBootstrap(configuration.node());
       try (SunlogNode node = SunlogNode.start(configuration.node(), new InventoryFactory());
           ClientNetwork network = new ClientNetwork(1000, borrower, () -> 0);
           FeedService feed = new FeedService(node, configuration.node())) {
