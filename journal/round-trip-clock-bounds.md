@@ -58,7 +58,7 @@ A peer counts from 1 s after its first reply. [WRONG-18](wrong-18-fast-clocks-en
 
 **Tests.** `LogClockTest` checks both properties under random delays and rates. The planted bugs are `jitter-counts-as-drift`, `unproven-gain-confirmed`, `entry-keeps-clock-floor` and `stopped-peer-slows-log-time`.
 
-## Successive fast leaders: options that were considered, and not built
+## Successive fast leaders
 
 A [reviewer](review-of-impossible-rows.md) showed that the gains of successive leaders add up (WRONG-18).
 
@@ -66,4 +66,18 @@ A [reviewer](review-of-impossible-rows.md) showed that the gains of successive l
 |---|---|
 | Log time stands still for 100 ms at each takeover | It covers the test's 41 ms, but not a faster clock or a longer round trip. Every hold is then later by 100 ms for each handoff |
 | The successor discards the gain that it can prove against its own boot clock, from the log times in the leaders' heartbeat replies | A gain below their round trip stays unproven, and still adds up between two distant replicas |
-| It discards the gain that it cannot exclude, from the same samples, up to 1 s | This looks sound, and costs about a round trip for each takeover. It needs the tests of lateness and a review, and is the one to try |
+| It discards the gain that it cannot exclude, from the same samples, up to 1 s | Chosen (`InheritedGain`) |
+
+The table has a 60 s hold's lateness in simulated ms, with handoffs between Tokyo and its neighbour, or London.
+
+| Variant | Handoffs | Neighbour at 24%, 8%, 0% | London at 24%, 8%, 0% |
+|---|---|---|---|
+| No discard | 20 | **Early**, 179, 419 | 1,498, 2,428, 2,548 |
+| Samples filtered to a slope of 12.5%, to ignore delayed replies | 20 | 30, 329, 419 | 2,346, 2,528, 2,548 |
+| That, and a first sample when a leadership ends | 20 | **Early**, 329, 419 | 2,346, 2,479, 2,548 |
+| **Unfiltered, with 25 ms for the gain between two replies** | 40 | 550, 1,239, 1,438 | 4,971, 5,599, 5,748 |
+
+The filter was a wrong guess. A discard itself lowers the offset at 100%, so the filter hid that dip, and the gain after it. The second row passed only by its margin: it still lost 20 ms at each handoff.
+
+**Cost.** Every hold is 25 ms later for each change of leader, and up to 1 s once after the successor has had a delayed reply. The 125 ms of a distant handoff were there before.
+A successor that has restarted since its predecessor's last reply has no samples, and passes on one gain.

@@ -125,6 +125,9 @@ record HeartbeatExchange(
           .peers()
           .getLogTimes()
           .observeLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
+      if (sender == local.terms().getLeader()) {
+        log.recordLeaderLogTime(reply.logTimeMillis());
+      }
       revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
       offerGate.recordTermEnd(sender, reply.disk().termEnd());

@@ -296,6 +296,7 @@ public final class LeaderRole {
   private void startLeadership(Payload firstEntry) {
     Replicator replicator = new Replicator(context, local, recovery, snapshotter);
     leadership = new Leadership(context, local, applier, replicator, holder, firstEntry);
+    local.log().discardInheritedGain();
     recovery.getOwnEntries().recordTakeover(replicator.getTakeoverIndex());
     terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
     terms.recordLeaderMessage();

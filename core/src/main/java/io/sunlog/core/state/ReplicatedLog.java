@@ -2,6 +2,7 @@ package io.sunlog.core.state;
 
 import static io.sunlog.core.support.Invariants.checkInvariant;
 
+import io.sunlog.core.clock.InheritedGain;
 import io.sunlog.core.clock.LogClock;
 import io.sunlog.core.context.ProtocolEvent;
 import io.sunlog.core.context.ReplicaContext;
@@ -59,6 +60,8 @@ public final class ReplicatedLog {
 
   /** The first and the last entry of the latest {@link DiskRequest.SaveDiscardedEntries}. */
   private List<LogPosition> savedEntryBounds = List.of();
+
+  private final InheritedGain inheritedGain = new InheritedGain();
 
   // The log time is anchorMillis at the reading anchorNanos of the log clock.
   private long anchorMillis;
@@ -272,6 +275,17 @@ public final class ReplicatedLog {
       setLogTime(peerMillis);
     }
     logTimeSynchronized |= fromLeader;
+  }
+
+  public void recordLeaderLogTime(long logTimeMillis) {
+    inheritedGain.recordReply(logTimeMillis, context.getNowNanos());
+  }
+
+  /** Stops a new leader's log time for as long as its predecessors' may have gained. */
+  public void discardInheritedGain() {
+    anchorMillis -=
+        inheritedGain.takeGainMillis(
+            computeLogTime(context.getLogClock().getNanos()), context.getNowNanos());
   }
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_HELD;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -8,31 +9,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only the present leader's clocks are fast, so eight replicas' clocks are always correct. */
 class FastLeadersTest extends Scenario {
-  private static final int TTL_SECONDS = 30;
-  private static final int HANDOFF_COUNT = 20;
+  private static final int TTL_SECONDS = 60;
+  private static final int HANDOFF_COUNT = 40;
 
-  @Test
-  @ExpectedToFail(value = "WRONG-18", withExceptions = AssertionError.class)
-  void gainsOfSuccessiveLeadersDoNotShortenHold() {
+  /** The leadership alternates between tokyo-1 and a neighbour, or a distant replica. */
+  @ParameterizedTest
+  @CsvSource({"false, 12", "true, 12", "false, 4", "true, 4", "false, 0", "true, 0"})
+  void gainsOfSuccessiveLeadersDoNotShortenHold(boolean distant, int stepMillis) {
+    int partner = distant ? LONDON_1 : TOKYO_2;
     startCluster();
     long endNanos = cluster.getNowNanos() + ofSeconds(TTL_SECONDS).toNanos();
     awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, TTL_SECONDS)));
     AtomicInteger leader = new AtomicInteger(TOKYO_1);
-    Duration step = ofMillis(12);
+    Duration step = ofMillis(stepMillis);
     repeatAction(ofMillis(50), () -> getReplica(leader.get()).stepClocks(step, step));
 
     for (int handoff = 0; handoff < HANDOFF_COUNT; handoff++) {
-      int target = leader.get() == TOKYO_1 ? TOKYO_2 : TOKYO_1;
+      int target = leader.get() == TOKYO_1 ? partner : TOKYO_1;
       moveLeader(target);
       leader.set(target);
     }
     cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).minusMillis(100));
 
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+    // Each takeover omits the handoff entry's transit time, and 25 ms.
+    cluster.runFor(ofMillis(600 + HANDOFF_COUNT * (distant ? 150 : 30)));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 }
