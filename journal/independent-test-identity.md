@@ -11,6 +11,8 @@ By an independent tester (a model), who wrote none of the code under test.
 | A directory that the real 30b2e9ac had recovered, put back after a new recovery from an older copy | 1 | Fenced, and the term did not rise. Now `RecoveryGenerationTest.directoryOfAnEarlierReleasesRecoveryIsFenced` |
 | A restored directory put into a running cluster: new, recovered or restored, with higher or lower indexes | 5 | A higher one stops and keeps its data; a lower one is replaced by a snapshot |
 | Two backups restored on two replicas | 1 | One history. The random index decides which, so the older backup can win |
+| A bootstrap or a restore on three processes, with a SIGKILL 0 to 0.4 s into its election | 4 and 4 | One epoch each, with the restored orders |
+| A recovery of a leader's 256 uncommitted entries, about 11 MiB | 1 | All three replicas then list the same 80 orders |
 | All disks emptied under a `log_id` | 2 | No cluster forms, and the status says why |
 | Planted bugs of this area | 39 | Each is caught by its own test |
 
@@ -44,4 +46,4 @@ the ends of snapshots, so that needs reads of the feed and a new exchange. Only 
 
 ## Not checked
 
-The other changed tests of recovery and restore line by line, the checkouts on real processes, a bootstrap or an upgrade with kills on real processes, a very long tail, the systemd unit and the container's mount.
+The other changed tests of recovery and restore line by line, the checkouts on real processes, an upgrade with kills on real processes, the systemd unit and the container's mount.
