@@ -27,7 +27,7 @@ This is that review, by a reviewer (a model). For each row it looked for an inpu
 [Round-trip bounds](round-trip-clock-bounds.md) mention that each leader can pass on a gain, without a test. The scaling argument does not cover that: eight clocks are correct at every instant, and the successor's own clock had the right time before it led.
 The table has the lateness of a hold in simulated ms, with a handoff between the two Tokyo replicas about every second. The hold is of 130 s, or of 60 s in the first two rows.
 
-| Fast clocks | Handoffs | 30b2e9ac | Now |
+| Fast clocks | Handoffs | 30b2e9ac | At the review |
 |---|---|---|---|
 | All but one distant replica's, by 8% | 14 | 120 | 331 |
 | The present leader's, by 8% | 40 | Not run | 95 |
@@ -37,7 +37,10 @@ The table has the lateness of a hold in simulated ms, with a handoff between the
 | All but one distant replica's, by 8% | 100 | 2,934 | 440 |
 
 The first guess was that constantly fast leaders add up their gains. They do not. The fault must follow the leadership, as a clock that gains under load would.
-A successor could subtract its predecessor's unproven gain from the log time that it inherits, or add it to its wait. Neither was built. `FastLeadersTest` is expected to fail, and passes without the clock steps.
+A successor could subtract its predecessor's unproven gain from the log time that it inherits, or add it to its wait. The test failed, and passed without the clock steps.
+
+`InheritedGain` then built the first, and the reviewer checked it: `FastLeadersTest` passes, at 8% and 24%, and so did the same cases with 100 handoffs. It allows a fixed 25 ms for the gain between two replies, so 40 handoffs at 40%, 60% and 100% still end a hold early.
+No argument makes that impossible, as eight clocks are still correct. `VeryFastLeadersTest` is expected to fail.
 
 Two earlier mutations passed the safe-behaviour test of the impossible part: a `LogClock` that counts 5% too much, and a confirmed time that is 500 ms ahead. Probably the peers discard the first, and the inventory ignores the early expiries of the second.
 
