@@ -25,8 +25,11 @@ public final class QuorumChanger {
   private final Applier applier;
   private @Nullable QuorumConfiguration target;
 
-  /** The index of the last entry that asks for a minimum above the {@code w} of its time. */
-  private long raisingIndex;
+  /** The index of the last entry that asks for a minimum. */
+  private long requestIndex;
+
+  /** The highest minimum that an entry asks for, among those that may be unapplied. */
+  private int requestedMinimum;
 
   public QuorumChanger(
       ReplicaContext context, ReplicatedLog log, Replicator replicator, Applier applier) {
@@ -52,9 +55,10 @@ public final class QuorumChanger {
           case Payload.OperatorChange(_, _, OperatorCommand.SetPolicy policy, _) -> policy.values();
           default -> Map.of();
         };
-    if (values.getOrDefault(Setting.MIN_REPLICATION_QUORUM, 0)
-        > log.getQuorums().replicationQuorum()) {
-      raisingIndex = index;
+    Integer minimum = values.get(Setting.MIN_REPLICATION_QUORUM);
+    if (minimum != null) {
+      requestedMinimum = Math.max(minimum, getUnappliedMinimum());
+      requestIndex = index;
     }
   }
 
@@ -77,12 +81,16 @@ public final class QuorumChanger {
   }
 
   /**
-   * Returns whether {@code w} has reached {@code min_replication_quorum}, and no entry that another
-   * replica may have acknowledged is about to raise that.
+   * Returns whether {@code w} has reached {@code min_replication_quorum}, also that of an unapplied
+   * entry, which another replica may have acknowledged.
    */
   boolean isMinimumInForce() {
-    return applier.getAppliedIndex() >= raisingIndex
-        && log.getQuorums().replicationQuorum() >= getMinimumSize();
+    return log.getQuorums().replicationQuorum()
+        >= Math.max(getMinimumSize(), getUnappliedMinimum());
+  }
+
+  private int getUnappliedMinimum() {
+    return applier.getAppliedIndex() < requestIndex ? requestedMinimum : 0;
   }
 
   private int getMinimumSize() {

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -15,6 +16,7 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** {@code min_replication_quorum: 4} takes effect in a cluster whose {@code w} is still 3. */
@@ -77,6 +79,36 @@ class NewMinimumQuorumTest extends Scenario {
     Call order = submitOrder(TOKYO_2, SEAT);
     cluster.runFor(ofMillis(200));
     acknowledgements.releaseMessages();
+
+    assertThat(cluster.awaitCall(order).isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  /**
+   * The change is appended at {@code w} = 4, between the two steps with which the controller lowers
+   * that. A follower acknowledges it while the leader still executes an earlier command.
+   */
+  @Test
+  void leaderThatHasLoweredTheQuorumAppendsNoCommandBeforeItHasAppliedTheChange() {
+    AtomicLong nextCommandNanos = new AtomicLong();
+    builder.setCommandNanos(_ -> nextCommandNanos.getAndSet(0));
+    startCluster();
+    changeReplicationQuorum(4);
+    // After only a slow command, the execution window would keep the order out of the log.
+    startRecordLoad(TOKYO_1, ofMillis(5), 10);
+    cluster.runFor(ofMillis(500));
+    stopLoad();
+    cluster.runFor(ofMillis(400));
+    nextCommandNanos.set(ofMillis(400).toNanos());
+    submitOrder(TOKYO_1, SEAT + 1);
+    cluster.runFor(ofMillis(20));
+    controller.setReplicationQuorum(3);
+    cluster.awaitEvent(QUORUM_CHANGE_APPENDED);
+    awaitOk(cluster.submitRequest(TOKYO_2, new ChangePolicy(MINIMUM_OF_FOUR)));
+    assertThat(cluster.getStatus(TOKYO_1).quorums().replicationQuorum()).isEqualTo(3);
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+
+    Call order = submitOrder(TOKYO_2, SEAT);
 
     assertThat(cluster.awaitCall(order).isOk()).isFalse();
     healAndCheckHistory();
