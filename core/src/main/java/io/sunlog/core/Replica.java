@@ -318,6 +318,7 @@ public final class Replica {
         && (!local.peers().isExcluded(sender)
             || message instanceof Message.HeartbeatReply
             || message instanceof Message.ProxyRequest
+            || message instanceof Message.ProxyBatchMessage
             || message instanceof Message.LogTailMessage)) {
       // Only a heartbeat shows that a start of a peer is not fenced.
       dispatchMessage(sender, senderBootId, message);

@@ -169,7 +169,7 @@ public final class PeerTable {
   }
 
   /**
-   * Returns whether {@code peer} counts as disconnected. Its heartbeats and control requests are
+   * Returns whether {@code peer} counts as disconnected. Its heartbeats and proxied requests are
    * still handled.
    */
   public boolean isExcluded(int peer) {

@@ -50,7 +50,7 @@ public final class SlowReplicas {
   private final ReplicaContext.Stopwatch sinceElectionExclusion;
   private int excludedWithLeader = ReplicaSets.EMPTY;
 
-  /** The leader, if this replica reaches it far sooner through a peer; otherwise no replica. */
+  /** The leader, if {@link #hasSlowLinkTo} it; otherwise no replica. */
   private int leaderBehindSlowLink = Membership.NO_REPLICA;
 
   /** Whether this replica has stepped down, and no leader has followed it yet. */
@@ -86,7 +86,7 @@ public final class SlowReplicas {
     return betterReplicas[replica] != ReplicaSets.EMPTY;
   }
 
-  /** Returns whether this replica reaches {@code leader} far sooner through a peer. */
+  /** Returns whether a peer reaches {@code leader} far sooner, or that excludes this replica. */
   public boolean hasSlowLinkTo(int leader) {
     return leader == leaderBehindSlowLink;
   }
@@ -164,7 +164,9 @@ public final class SlowReplicas {
       }
     }
     leaderBehindSlowLink =
-        leader != Membership.NO_REPLICA && comparison.hasFasterDetour(context.getSelf(), leader)
+        leader != Membership.NO_REPLICA
+                && (comparison.hasFasterDetour(context.getSelf(), leader)
+                    || (isUnusable(leader) && peers.canElectWithoutThisReplica()))
             ? leader
             : Membership.NO_REPLICA;
     updateLeaderExclusion(leader, comparison, healthyReplicas);
@@ -273,11 +275,12 @@ public final class SlowReplicas {
    * replicas, which several such peers deny it, so this uses only this replica's own measurements.
    */
   private int findUnusablePeers(int healthyReplicas) {
-    int unusable =
-        findReplicas(
-            replica ->
-                1000L * peers.getRoundTripMicros(replica) >= Timeouts.CHECK_QUORUM_TIMEOUT_NANOS);
+    int unusable = findReplicas(this::isUnusable);
     return isElectionQuorum(healthyReplicas & ~unusable) ? unusable : ReplicaSets.EMPTY;
+  }
+
+  private boolean isUnusable(int peer) {
+    return 1000L * peers.getRoundTripMicros(peer) >= Timeouts.CHECK_QUORUM_TIMEOUT_NANOS;
   }
 
   private boolean isElectionQuorum(int replicas) {
