@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The announced sales in the applied log, in order of opening. A past one stays until the limit
- * needs its slot, so no reading of a clock deletes an announcement.
+ * The announced sales in the applied log, in order of opening. A past one stays until its slot is
+ * needed, so no reading of a clock deletes an announcement.
  */
 public record SaleSchedule(List<Sale> sales) {
   static final SaleSchedule EMPTY = new SaleSchedule(List.of());
+
+  /** Exceeds the limit, as a leader whose wall clock is fast counts pending sales as past. */
+  private static final int SLOT_COUNT = 3 * Controller.MAX_ANNOUNCEMENT_COUNT;
 
   /**
    * One announcement.
@@ -25,7 +28,7 @@ public record SaleSchedule(List<Sale> sales) {
     }
   }
 
-  /** Returns whether adding {@code sale} evicts none that is pending at {@code wallTimeMillis}. */
+  /** Returns whether the limit on sales that are pending at {@code wallTimeMillis} admits it. */
   boolean hasCapacityFor(Sale sale, long wallTimeMillis) {
     long endedMillis = wallTimeMillis - Controller.SALE_HOLD_MILLIS;
     return sales.stream()
@@ -39,8 +42,7 @@ public record SaleSchedule(List<Sale> sales) {
         Stream.concat(sales.stream().filter(other -> !sale.replacesSale(other)), Stream.of(sale))
             .sorted(Comparator.comparingLong(Sale::openingMillis))
             .toList();
-    return new SaleSchedule(
-        next.stream().skip(Math.max(0, next.size() - Controller.MAX_ANNOUNCEMENT_COUNT)).toList());
+    return new SaleSchedule(next.stream().skip(Math.max(0, next.size() - SLOT_COUNT)).toList());
   }
 
   SaleSchedule cancelSales(int replica) {

@@ -155,6 +155,24 @@ class AnnouncementDurabilityTest extends Scenario {
     assertThat(listSales()).hasSize(Controller.MAX_ANNOUNCEMENT_COUNT);
   }
 
+  /** Such a leader counts the first sale as past, and so accepts one more than the limit. */
+  @Test
+  void leaderWithFastWallClockDeletesNoPendingSaleAtTheLimit() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(10))));
+    for (int sale = 1; sale < Controller.MAX_ANNOUNCEMENT_COUNT; sale++) {
+      awaitOk(
+          cluster.submitRequest(
+              TOKYO_1, new Request.AnnounceSale(SEOUL, ofMinutes(100 + sale).toMillis())));
+    }
+    restartWithClockStep(ofMinutes(60), getAllReplicas());
+    awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(LONDON_1, 600_000)));
+
+    restartWithClockStep(ofMinutes(-60), getAllReplicas());
+
+    assertThat(listSales()).map(Explanation.AnnouncedSale::region).contains("virginia", "london");
+  }
+
   private void restartWithClockStep(Duration step, int... replicas) {
     applyToReplicas(SimulatedReplica::killProcess, replicas);
     applyToReplicas(replica -> replica.stepClocks(step, Duration.ZERO), replicas);
