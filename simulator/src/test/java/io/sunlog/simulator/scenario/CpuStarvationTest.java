@@ -14,9 +14,11 @@ import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas lack CPU time, for which stalls of their processes stand. */
@@ -43,16 +45,22 @@ class CpuStarvationTest extends LivenessScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
-  @Test
-  void starvedVoterMakesNoPromiseInTheSecondsBeforeItsVote() {
+  /** At some phases the voter makes a promise to the winner before the write is answered. */
+  @ParameterizedTest(name = "{0} ms into the heartbeat interval")
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90})
+  void starvedVoterMakesNoPromiseInTheSecondsBeforeItsVote(int phaseMillis) {
     startCluster();
+    cluster.runFor(ofMillis(phaseMillis));
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
     startStalls(SEOUL, 200, 8);
     cluster.runFor(ofMillis(1700));
 
+    AtomicBoolean elected = new AtomicBoolean();
+    cluster.addEventListener(event -> elected.compareAndSet(false, event.kind() == ELECTION_WON));
     List<Envelope> promises =
         recordMessages(
             isFrom(SEOUL)
+                .and(_ -> !elected.get())
                 .and(hasType(HeartbeatReply.class, reply -> reply.withholdingNanos() > 0)));
     cluster.runFor(ofSeconds(2));
     assertThat(getEvents(ELECTION_WON)).isEmpty();

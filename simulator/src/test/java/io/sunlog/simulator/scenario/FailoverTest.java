@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.message.Message;
 import io.sunlog.core.message.Message.AppendRejected;
 import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.core.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The duration of a failover in simulated time, which is close to the network's bound. */
 class FailoverTest extends Scenario {
@@ -91,14 +93,36 @@ class FailoverTest extends Scenario {
     assertFirstCommitWithin(ofMillis(720));
   }
 
+  /** The announcement of the move's commit renews the followers' vote leases. */
   @Test
+  @ExpectedToFail(value = "OTHER-130", withExceptions = AssertionError.class)
   void writesResumeAfterHandoffToStoppedTarget() {
     startCluster();
-    controller.setLeader(FRANKFURT_1);
-    cluster.awaitEvent(HANDOFF_STARTED);
-    getReplica(FRANKFURT_1).losePower();
+    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    stopHandoffTarget();
 
     assertFirstCommitWithin(ofMillis(950));
+  }
+
+  @Test
+  void writesResumeAfterControllersHandoffToStoppedTarget() {
+    startCluster();
+    controller.setLeader(FRANKFURT_1);
+    stopHandoffTarget();
+
+    assertFirstCommitWithin(ofMillis(950));
+  }
+
+  /** The limit is that of a loaded cluster, whose appends renew the vote leases as late. */
+  @ParameterizedTest(name = "{0} ms into the heartbeat interval")
+  @ValueSource(ints = {0, 20, 40, 60, 80})
+  void writesResumeAfterMoveToStoppedTargetAtAnyPhase(int phaseMillis) {
+    startCluster();
+    cluster.runFor(ofMillis(phaseMillis));
+    cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));
+    stopHandoffTarget();
+
+    assertFirstCommitWithin(ofMillis(970));
   }
 
   @Test
@@ -157,6 +181,11 @@ class FailoverTest extends Scenario {
     cluster.runFor(ofSeconds(1));
     startRecordLoad(leader, ofMillis(1), 1);
     cluster.runFor(ofMillis(300));
+  }
+
+  private void stopHandoffTarget() {
+    cluster.awaitEvent(HANDOFF_STARTED);
+    getReplica(FRANKFURT_1).losePower();
   }
 
   private void assertFirstCommitWithin(Duration limit) {

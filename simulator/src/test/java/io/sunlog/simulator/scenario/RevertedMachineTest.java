@@ -21,6 +21,7 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is reverted with its memory, which breaks its connections, and acts at once. */
 class RevertedMachineTest extends GrantScenario {
@@ -151,6 +153,37 @@ class RevertedMachineTest extends GrantScenario {
             message instanceof Message.SnapshotOffer offer
                 ? new Message.SnapshotOffer(offer.term(), offer.snapshot(), null)
                 : message);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-130", withExceptions = AssertionError.class)
+  void leaderThatForkedItsLogUnderAnEarlierReleaseSellsNoSeatTwice() throws IOException {
+    stopEarlierReleaseAfterFork();
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    healAndCheckHistory();
+  }
+
+  /** This is the step of docs/upgrades.md. */
+  @Test
+  void emptyingTheDirectoryWithAForkOfAnEarlierReleaseKeepsTheSale() throws IOException {
+    stopEarlierReleaseAfterFork();
+
+    getReplica(TOKYO_1).wipeDisk();
+    healCluster();
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  /** e15b2a44 did not store whether a replica had written its last entries itself. */
+  private void stopEarlierReleaseAfterFork() throws IOException {
+    forkLeadersLog();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    StoredMetadata.editMetadata(cluster, TOKYO_1, metadata -> metadata.setOwnTail(false));
+    network.healAllLinks();
   }
 
   /** Returns the digests that the peers have sent to the restarted leader. */
