@@ -12,9 +12,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
+import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.execution.ExecutionState;
 import io.sunlog.core.execution.StateLoader;
 import io.sunlog.core.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
@@ -91,6 +94,10 @@ class ReleasedClusterTest {
     }
 
     assertReleasedData();
+    for (int replica = 0; replica < Fixture.REPLICA_COUNT; replica++) {
+      deployment.stopServer(replica);
+      assertStoredAnnouncements(deployment.loadConfiguration(replica).node());
+    }
   }
 
   @Test
@@ -115,20 +122,25 @@ class ReleasedClusterTest {
     assertRestores(backup);
   }
 
-  /** Unlike the pending announcements of a running cluster, these do not depend on the date. */
-  @Test
-  void snapshotHasTheAnnouncementThatPrecedesIt() throws Exception {
+  /** A past announcement stays in the state, so this does not depend on the date. */
+  private void assertStoredAnnouncements(NodeConfiguration node) throws Exception {
     StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT);
     try (Storage storage =
         Storage.open(
-            LocalFileSystem.open(Fixture.getDataDirectory(content, 0)),
-            new StorageIdentity(expected.get("cluster_id").asText(), "a-1"),
+            LocalFileSystem.open(node.dataDirectory()),
+            new StorageIdentity(node.clusterId(), node.membership().getId(node.self())),
             StorageOptions.DEFAULT,
             loader)) {
-      var state = loader.takeState(storage.getRecoveredState().snapshot()).getExecutionState();
+      RecoveredState recovered = storage.getRecoveredState();
+      ExecutionState state =
+          (recovered.snapshot() == null
+                  ? loader.createEmptyState(node.membership())
+                  : loader.takeState(recovered.snapshot()))
+              .getExecutionState();
+      recovered.entries().forEach(entry -> state.applyEntry(entry, null));
       assertThat(state.getOperatorState().getSales().sales())
           .zipSatisfy(
-              listOpeningSeconds().limit(1).toList(),
+              listOpeningSeconds().toList(),
               (sale, seconds) ->
                   assertThat(sale.openingMillis() / 1000.0).isCloseTo(seconds, within(1.0)));
     }
