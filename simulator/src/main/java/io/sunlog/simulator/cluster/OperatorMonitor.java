@@ -77,16 +77,16 @@ final class OperatorMonitor {
     List<Revision> revisions = new ArrayList<>();
     List<Operation> unmatched = new ArrayList<>(operations.values());
     Map<Setting, Integer> settings = new EnumMap<>(Setting.class);
-    boolean recovered = false;
+    long recoveryIndex = 0;
     for (AppliedEntry record : records) {
       long index = record.entry().getIndex();
       Payload payload = record.entry().decodePayload();
-      recovered |= payload instanceof Payload.Recovery;
+      recoveryIndex = payload instanceof Payload.Recovery ? index : recoveryIndex;
       if (payload instanceof Payload.InitialSettings initial) {
         initial.values().forEach(settings::putIfAbsent);
       } else if (payload instanceof Payload.OperatorChange change
           && ChangeResult.decodeResult(record.result()).tookEffectAt(index)) {
-        unmatched.remove(matchEntry(index, change, unmatched, recovered));
+        unmatched.remove(matchEntry(index, change, unmatched, recoveryIndex > 0));
         checkRevision(index, change, revisions);
         if (change.command() instanceof OperatorCommand.SetPolicy policy) {
           settings.putAll(policy.values());
@@ -101,8 +101,12 @@ final class OperatorMonitor {
           isDiscarded.test(index) || revisions.stream().anyMatch(entry -> entry.index() == index),
           "a change was acknowledged at index %d, where none took effect".formatted(index));
     }
-    if (!recovered) {
-      reads.forEach(read -> checkRead(read, revisions));
+    for (Read read : reads) {
+      // A read from before the last recovery can show a change that this has discarded.
+      if (recoveryIndex == 0
+          || (read.minIndex() > recoveryIndex && !isDiscarded.test(read.minIndex()))) {
+        checkRead(read, revisions);
+      }
     }
   }
 
