@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.log.Payload.OperatorChange.ANY_REVISION;
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofNanos;
@@ -165,10 +166,10 @@ class AnnouncementDurabilityTest extends Scenario {
           cluster.submitRequest(
               TOKYO_1, new Request.AnnounceSale(SEOUL, ofMinutes(100 + sale).toMillis())));
     }
-    restartWithClockStep(ofMinutes(60), getAllReplicas());
+    restartWithClockStep(ofHours(1), getAllReplicas());
     awaitOk(cluster.submitRequest(SEOUL, new Request.AnnounceSale(LONDON_1, 600_000)));
 
-    restartWithClockStep(ofMinutes(-60), getAllReplicas());
+    restartWithClockStep(ofHours(-1), getAllReplicas());
 
     assertThat(listSales()).map(Explanation.AnnouncedSale::region).contains("virginia", "london");
   }
