@@ -42,7 +42,7 @@ final class LegacyEpochs {
         });
   }
 
-  private static void editMetadata(SimulatedCluster cluster, int replica, Consumer<Metadata> edit)
+  static void editMetadata(SimulatedCluster cluster, int replica, Consumer<Metadata> edit)
       throws IOException {
     try (Storage storage =
         Storage.open(

@@ -182,7 +182,7 @@ class RevertedMachineTest extends GrantScenario {
   private void stopEarlierReleaseAfterFork() throws IOException {
     forkLeadersLog();
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    StoredMetadata.editMetadata(cluster, TOKYO_1, metadata -> metadata.setOwnTail(false));
+    LegacyEpochs.editMetadata(cluster, TOKYO_1, metadata -> metadata.setOwnTail(false));
     network.healAllLinks();
   }
 
