@@ -122,7 +122,8 @@ def check_history(first_read, changes, reads):
     for revision, change in enumerate(applied, first_read["revision"] + 1):
         change.revision = revision
         policies[revision] = dict(policies[revision - 1], **{
-            SETTINGS[key][0]: value for key, value in change.fields.items() if key in SETTINGS})
+            SETTINGS[key][0]: None if value == "" else value
+            for key, value in change.fields.items() if key in SETTINGS})
     for change in changes:
         first = change.responses[0]
         if len({(item["outcome"], item.get("reason"), item.get("index"))

@@ -13,8 +13,13 @@ import io.netty.handler.ssl.SslProvider;
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
 import io.sunlog.core.disk.RecoveredState;
+import io.sunlog.core.execution.AppliedState;
+import io.sunlog.core.execution.CallbackQueue;
 import io.sunlog.core.execution.ExecutionState;
+import io.sunlog.core.execution.ExecutionTimer;
+import io.sunlog.core.execution.StateExecutor;
 import io.sunlog.core.execution.StateLoader;
+import io.sunlog.core.log.LogEntry;
 import io.sunlog.core.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.NodeConfiguration;
@@ -132,12 +137,15 @@ class ReleasedClusterTest {
             StorageOptions.DEFAULT,
             loader)) {
       RecoveredState recovered = storage.getRecoveredState();
-      ExecutionState state =
-          (recovered.snapshot() == null
-                  ? loader.createEmptyState(node.membership())
-                  : loader.takeState(recovered.snapshot()))
-              .getExecutionState();
-      recovered.entries().forEach(entry -> state.applyEntry(entry, null));
+      AppliedState snapshot =
+          recovered.snapshot() == null
+              ? loader.createEmptyState(node.membership())
+              : loader.takeState(recovered.snapshot());
+      ExecutionState state = snapshot.getExecutionState();
+      var executor = new StateExecutor(state, snapshot.getPrefix(), new CallbackQueue());
+      for (LogEntry entry : recovered.entries()) {
+        executor.applyEntry(entry, null, new ExecutionTimer(null), Integer.MAX_VALUE);
+      }
       assertThat(state.getOperatorState().getSales().sales())
           .zipSatisfy(
               listOpeningSeconds().toList(),
