@@ -13,16 +13,17 @@ def run_case(environment):
     cluster = environment.start_cluster()
     violations = {}
 
-    def create_event(name, rows):
+    def create_event(name, rows, *options):
         with open(environment.get_path(name + ".csv"), "w", encoding="utf-8-sig", newline="") as file:
             csv.writer(file).writerows(rows)
-        result = cluster.run_cli("event", "create", name, "--map", file.name, check=False)
+        result = cluster.run_cli("event", "create", name, "--map", file.name, *options, check=False)
         print(name, result.returncode, result.stdout, result.stderr)
         return result
 
     note = "Restricted view" + (" " if IS_CONTROL else "\n") + "Seats 3, 4, 5, 6"
-    if create_event("note", [["section", "row", "seats", "notes"], ["Stalls", "A", 10, note], ["Stalls", "B", 10, ""]]).returncode:
-        violations["note"] = "a valid file with a two-line note is refused"
+    if create_event("note", [["section", "row", "seats", "notes"], ["Stalls", "A", 10, note], ["Stalls", "B", 10, ""]],
+                    "--total-seats", "20").returncode:
+        violations["note"] = "a file with a two-line note is refused despite its total"
 
     labels = "1 2 3A 3B 4A 4B".split() + [str(number + IS_CONTROL) for number in (7, 8, 9)]
     create_event("gap", [["section", "row", "seat"]] + [["Stalls", "A", label] for label in labels])

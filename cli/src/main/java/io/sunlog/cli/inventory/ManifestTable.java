@@ -191,14 +191,13 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     }
 
     /**
-     * Returns whether the last record continues on a line that would list seats if its quotation
+     * Returns whether several lines of the last record would list seats if its quotation
      * marks were text, as ditto marks and inch signs are.
      */
     boolean hasQuotedRecord(Map<Column, Integer> columnIndexes) {
       String separator = String.valueOf(parser.getSchema().getColumnSeparator());
       return String.join(separator, rawCells)
           .lines()
-          .skip(1)
           .map(
               text ->
                   Splitter.on(separator)
@@ -206,11 +205,11 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
                       .map(ManifestTable::normalizeCell)
                       .toList())
           .map(cells -> createLine(selectCells(cells, columnIndexes), Optional.empty()))
-          .anyMatch(
+          .filter(
               line ->
                   line.hasValue(Column.SEAT)
                       || line.findInteger(Column.FIRST_SEAT) > 0
-                      || line.findInteger(Column.SEATS) > 0);
+                      || line.findInteger(Column.SEATS) > 0).count() > 1;
     }
 
     /** Any two ditto marks quote a text that starts and ends with a cell boundary. */

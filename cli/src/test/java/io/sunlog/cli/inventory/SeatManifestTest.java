@@ -190,6 +190,7 @@ class SeatManifestTest {
         "seats/Lawn,,500/Lawn East,,400",
         "seats/S,A,10/S,B,10/S,C,10/S,D,20/T,A,10",
         "seats/Box 1,A,4/Box 2,A,4",
+        "notes,seats/S,A,\"near bar/exit, stairs, left\",10/T,A,,3",
         "seats/Stalls,A,12/Stalls,B,13/Box,A,6/Box,B,6",
         "seats/Stalls,A,12/Stalls,B,12/Box,A,6/Box,B,6",
         "seats/S,A,5/S,A,10/S,A,5/S,B,7/T,A,3",
