@@ -61,8 +61,7 @@ public final class FeedCheck {
       FeedRead read = replica.readFeed(fromIndex, expectedRecords.size() - slot, PAGE_BYTES);
       cluster.awaitCondition("a feed read", read::isDone);
       FeedReadResult page = read.getPage();
-      if (page instanceof FeedReadResult.Compacted
-          && (mayHaveExpired(fromIndex) || wasDestroyed(fromIndex))) {
+      if (page instanceof FeedReadResult.Compacted && mayBeCompacted(replica, fromIndex)) {
         slot++;
       } else if (page.records().isEmpty() || fromIndex < retentionIndex) {
         throw createViolation("index %d gives %s on %s".formatted(fromIndex, page, getId(replica)));
@@ -80,15 +79,19 @@ public final class FeedCheck {
     }
   }
 
-  private boolean wasDestroyed(long index) {
-    return cluster.getLosableFeedIndexes().containsIndex(index)
-        && cluster.getReplicas().stream()
-            .noneMatch(replica -> replica.getFeedCoverage().stored().containsIndex(index));
+  /** Size limits and destroyed disks can delete every copy of an index that is still retained. */
+  private boolean mayBeCompacted(SimulatedReplica reader, long index) {
+    boolean stored =
+        cluster.getReplicas().stream()
+            .anyMatch(replica -> replica.getFeedCoverage().stored().containsIndex(index));
+    return stored
+        ? index < reader.getFeedCoverage().retentionIndex() && mayHaveExpired(index)
+        : mayHaveExpired(index) || cluster.getLosableFeedIndexes().containsIndex(index);
   }
 
   /** Half of the retention allows for the files' framing, and the deletion of whole segments. */
   private boolean mayHaveExpired(long index) {
-    long remainingBytes = cluster.getMinFeedRetentionBytes() / 2;
+    long remainingBytes = cluster.getGuaranteedFeedBytes() / 2;
     for (AppliedEntry record : cluster.getAppliedEntries().reversed()) {
       if (remainingBytes < 0 || record.entry().getIndex() < index) {
         break;

@@ -412,11 +412,14 @@ public final class SimulatedCluster {
     return losableFeedIndexes;
   }
 
-  long getMinFeedRetentionBytes() {
+  /** Returns the size limit that {@code f + 1} replicas reach or exceed. */
+  long getGuaranteedFeedBytes() {
     return replicas.stream()
         .mapToInt(SimulatedReplica::getIndex)
         .mapToLong(environment.options.feedRetentionBytes)
-        .min()
+        .sorted()
+        .skip(replicas.size() - getMembership().getToleratedFailures() - 1L)
+        .findFirst()
         .orElseThrow();
   }
 
