@@ -108,8 +108,8 @@ final class DirectoryRecovery {
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }
-    IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     long expiryIndex = FeedRecovery.recoverExpiryIndex(fileSystem);
+    IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
 
     LogWriter writer = log.repairLog(options.logSegmentBytes());

@@ -61,14 +61,16 @@ final class FeedRecovery {
   }
 
   /**
-   * Returns the first index that version 3 had not deleted, or 1, and deletes its file. The earlier
-   * indexes are not absent, because a peer may store them.
+   * Returns the first index that version 3 had not deleted, or 1, and deletes its file. That version
+   * saved the earlier indexes as absent, although a peer may store them.
    */
   static long recoverExpiryIndex(FileSystem fileSystem) throws IOException {
     if (!fileSystem.listFiles().contains(RetainedIndexFile.NAME)) {
       return 1;
     }
-    long index = RetainedIndexFile.readIndex(fileSystem);
+    IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
+    long index = absent.findNextExcluded(RetainedIndexFile.readIndex(fileSystem));
+    AbsentIndexFile.writeIndexes(fileSystem, absent.withoutIndexes(IndexSet.ofRange(1, index - 1)));
     fileSystem.deleteFile(RetainedIndexFile.NAME);
     return index;
   }

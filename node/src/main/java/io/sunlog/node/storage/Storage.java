@@ -235,7 +235,8 @@ public final class Storage implements Closeable {
         snapshots;
         watermark;
         commitPositionFile;
-        feed) {
+        feed;
+        feedTransfers) {
       logWriter.close();
     }
   }
