@@ -57,4 +57,5 @@ After 16 MiB more they were 906 on all, the small feeds had 8.0 and 9.0 MiB, and
 - What only one or two replicas keep expires when they have been down for 5 minutes.
 - A replica that evicted above the retention index has an incomplete feed, so its offline backup exits with 1. Its online backup reads from the peers.
 - Just after an upgrade, an index that a replica had deleted reads as `log_compacted` until a peer that stores it has connected, as it did before.
+  [An independent test](independent-test-feed.md) later ended that for 30b2e9ac's directories.
 - An old directory's records before an expired gap stay until they expire, and a read from the start then meets that gap on every replica.

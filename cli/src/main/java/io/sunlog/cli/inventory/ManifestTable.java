@@ -191,25 +191,27 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
     }
 
     /**
-     * Returns whether several lines of the last record would list seats if its quotation
-     * marks were text, as ditto marks and inch signs are.
+     * Returns whether several lines of the last record would list seats if its quotation marks were
+     * text, as ditto marks and inch signs are.
      */
     boolean hasQuotedRecord(Map<Column, Integer> columnIndexes) {
       String separator = String.valueOf(parser.getSchema().getColumnSeparator());
       return String.join(separator, rawCells)
-          .lines()
-          .map(
-              text ->
-                  Splitter.on(separator)
-                      .splitToStream(text)
-                      .map(ManifestTable::normalizeCell)
-                      .toList())
-          .map(cells -> createLine(selectCells(cells, columnIndexes), Optional.empty()))
-          .filter(
-              line ->
-                  line.hasValue(Column.SEAT)
-                      || line.findInteger(Column.FIRST_SEAT) > 0
-                      || line.findInteger(Column.SEATS) > 0).count() > 1;
+              .lines()
+              .map(
+                  text ->
+                      Splitter.on(separator)
+                          .splitToStream(text)
+                          .map(ManifestTable::normalizeCell)
+                          .toList())
+              .map(cells -> createLine(selectCells(cells, columnIndexes), Optional.empty()))
+              .filter(
+                  line ->
+                      line.hasValue(Column.SEAT)
+                          || line.findInteger(Column.FIRST_SEAT) > 0
+                          || line.findInteger(Column.SEATS) > 0)
+              .count()
+          > 1;
     }
 
     /** Any two ditto marks quote a text that starts and ends with a cell boundary. */

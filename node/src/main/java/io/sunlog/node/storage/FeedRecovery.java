@@ -61,8 +61,8 @@ final class FeedRecovery {
   }
 
   /**
-   * Returns the first index that version 3 had not deleted, or 1, and deletes its file. That version
-   * saved the earlier indexes as absent, although a peer may store them.
+   * Returns the first index that version 3 had not deleted, or 1, and deletes its file. That
+   * version saved the earlier indexes as absent, although a peer may store them.
    */
   static long recoverExpiryIndex(FileSystem fileSystem) throws IOException {
     if (!fileSystem.listFiles().contains(RetainedIndexFile.NAME)) {

@@ -14,7 +14,8 @@ class RetainedIndexFileTest {
   @Test
   void deletedPrefixIsAnExpiredGapThatAPeerMayStore(@TempDir Path path) throws IOException {
     FileSystem directory = LocalFileSystem.open(path);
-    AbsentIndexFile.writeIndexes(directory, IndexSet.ofRange(1, 49).withIndexes(IndexSet.ofRange(70, 79)));
+    AbsentIndexFile.writeIndexes(
+        directory, IndexSet.ofRange(1, 49).withIndexes(IndexSet.ofRange(70, 79)));
     try (TemporaryFile file = new TemporaryFile(directory, RetainedIndexFile.NAME)) {
       file.appendBytes(FileKind.RETAINED_INDEX.encodeHeader(50));
       file.publishAs(RetainedIndexFile.NAME);
