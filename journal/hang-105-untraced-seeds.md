@@ -9,3 +9,15 @@
 **Open.** No fix was tried.
 
 **Test.** `CampaignTest.writesResumeInTheUntracedSeeds` is expected to fail. A change of the schedule can make it pass.
+
+## The traces
+
+That test passed after the schedules changed, and is deleted. An independent tester (a model) traced the six standard seeds on 30b2e9ac:
+
+| Seeds | Cause |
+|---|---|
+| 64003481, 64017515, 64039069, 64059697, 64098901 | A restarted voter keeps requesting the log of a replica whose links have delays of 4 to 6 s. That is [HANG-87](hang-87-restarted-voter-waits-for-delayed-follower.md) |
+| 64010608 | An election ends after 6.1 s. Three gateways then install one snapshot after another, and their writes time out, because the log is compacted faster than a snapshot reaches them |
+
+HANG-105 now names the second cause. `RepeatedSnapshotTest.writesResumeAlthoughTheLogIsCompactedWithinARoundTrip` scripts it with a snapshot interval of 2 KiB, and is expected to fail.
+A variant needed 12.5 s and 178 installs for one write. With 32 KiB the test passes. It was not tried with default limits, and the two seeds of the rollback profile were not traced.

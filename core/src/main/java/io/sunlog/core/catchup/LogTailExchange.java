@@ -118,16 +118,19 @@ public final class LogTailExchange {
         || !peers.hasHealthyElectionQuorum()) {
       return false;
     }
-    return recovery.needsLongerLog()
+    // All voters can lack a reported commit. They leave its holder's link to the restarted one.
+    return !recovery.mayElectLog(log.getLastPosition())
+        || (recovery.needsLongerLog() && peers.countPeers(this::isBlocked) == 0)
         || peers.countPeers(
                 peer ->
-                    peers.isHealthy(peer)
+                    isBlocked(peer)
                         && peers.isConnected(
-                            peer,
-                            heartbeat ->
-                                !heartbeat.electable()
-                                    && log.getLastPosition().isAfter(heartbeat.lastPosition())))
+                            peer, heartbeat -> log.getLastPosition().isAfter(heartbeat.lastPosition())))
             > 0;
+  }
+
+  private boolean isBlocked(int peer) {
+    return peers.isHealthy(peer) && !peers.isConnected(peer, Message.Heartbeat::electable);
   }
 
   /**

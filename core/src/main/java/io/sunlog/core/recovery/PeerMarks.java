@@ -56,8 +56,8 @@ public final class PeerMarks {
     }
     if (!start.suspected) {
       start.latestHeartbeatMark = heartbeat.mark();
-      recordMark(peer, heartbeat.mark());
     }
+    recordMark(peer, heartbeat.mark());
   }
 
   /** Records a mark from the start of {@code peer} that sent the last heartbeat. */

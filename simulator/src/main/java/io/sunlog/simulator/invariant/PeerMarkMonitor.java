@@ -41,10 +41,6 @@ final class PeerMarkMonitor {
 
   /** A reply is sent in the step that receives its heartbeat. */
   void observeSentReply(int peer, DiskMark reportedMark) {
-    if (lastEpoch.isNone()) {
-      // A disk without an epoch stores no marks, as they may belong to another history.
-      return;
-    }
     DiskMark requiredMark =
         knownMarks.merge(
             peer,

@@ -61,12 +61,6 @@ class CampaignTest {
   }
 
   @Test
-  void writesResumeInTheUntracedSeeds() {
-    assertThat(List.of(64_003_481L, 64_010_608L, 64_017_515L))
-        .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());
-  }
-
-  @Test
   void rolledBackReplicaVotesOnlyAfterItsRepair() {
     assertThat(List.of(64_011_472L, 64_051_712L, 64_053_911L, 64_071_931L, 64_082_186L))
         .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());

@@ -62,9 +62,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
     healAndCheckHistory();
   }
 
-  @Test
-  void saleSurvivesAlthoughTheFetchDelaysTheHoldersReplies() {
-    rollBackSeoulAndCapHolder();
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void saleSurvivesAlthoughTheFetchDelaysTheHoldersReplies(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
     getReplica(TOKYO_2).hangDisk();
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
@@ -73,10 +74,29 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  /** Its appends to other followers fill the one queue, so seoul-1 receives nothing for seconds. */
+  /** Each voter lacks a reported commit. One copy of the tail takes 16 s, and seven take 112 s. */
   @Test
-  void saleSurvivesIfTheElectedHolderFillsItsLinkQueue() {
-    rollBackSeoulAndCapHolder();
+  void witnessesDoNotEachFetchTheTailFromItsHolder() {
+    rollBackSeoulAndCapHolder(true);
+    network.removeCap(TOKYO_2);
+    network.limitUplink(TOKYO_2, UPLINK_BYTES_PER_SECOND);
+    getReplica(TOKYO_2).hangDisk();
+    List<Envelope> requests =
+        recordMessages(isTo(TOKYO_2).and(hasType(Message.LogTailRequest.class)));
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(requests).extracting(Envelope::sender).containsOnly(SEOUL);
+    assertThat(getReplica(LONDON_1).getStatus().appliedIndex()).isGreaterThan(saleIndex);
+    assertSaleSurvives();
+  }
+
+  /** Its appends to other followers fill the one queue, so seoul-1 receives nothing for seconds. */
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void saleSurvivesIfTheElectedHolderFillsItsLinkQueue(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
 
@@ -84,9 +104,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  @Test
-  void saleSurvivesIfTheHoldersQueueIsFullBeforeItsFirstReply() {
-    rollBackSeoulAndCapHolder();
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void saleSurvivesIfTheHoldersQueueIsFullBeforeItsFirstReply(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
     getReplica(TOKYO_2).startProcess();
     pollUntil("the holder's election", () -> getReporters(ELECTION_WON).contains(TOKYO_2));
 
@@ -97,9 +118,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   /** One copy of the tail takes 16 s, and one for each follower takes 112 s. */
-  @Test
-  void electedHolderDoesNotQueueItsTailForEachFollower() {
-    rollBackSeoulAndCapHolder();
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void electedHolderDoesNotQueueItsTailForEachFollower(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
     cluster.runFor(ofSeconds(60));
@@ -109,9 +131,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   /** One copy of the tail takes 25 s, and the holder steps down soon after each election. */
-  @Test
-  void failedLeaderDoesNotInterruptTheFetchOfItsTail() {
-    rollBackSeoulAndCapHolder();
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void failedLeaderDoesNotInterruptTheFetchOfItsTail(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
     network.capBandwidth(TOKYO_2, 160_000, ofMinutes(5));
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
@@ -121,9 +144,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  @Test
-  void pausedVoterContinuesItsTailFetch() {
-    startSlowTailFetch();
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void pausedVoterContinuesItsTailFetch(boolean reportsCommit) {
+    startSlowTailFetch(reportsCommit);
     List<Envelope> requests = recordTailRequests();
 
     for (int pauseCount = 0; pauseCount < 3; pauseCount++) {
@@ -140,9 +164,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertTailFetchCompletes(requests);
   }
 
-  @Test
-  void tailFetchContinuesWhileTheHolderLeads() {
-    startSlowTailFetch();
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void tailFetchContinuesWhileTheHolderLeads(boolean reportsCommit) {
+    startSlowTailFetch(reportsCommit);
 
     network.releaseAllRules();
     List<Envelope> requests = recordTailRequests();
@@ -163,8 +188,8 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   /** Returns once the first chunk has reached seoul-1. A rule keeps tokyo-2 from being elected. */
-  private void startSlowTailFetch() {
-    rollBackSeoulAndCapHolder();
+  private void startSlowTailFetch(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
     network.removeCap(TOKYO_2);
     network.limitUplink(TOKYO_2, UPLINK_BYTES_PER_SECOND);
     network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
@@ -263,7 +288,7 @@ class SlowHolderTest extends CrashedHoldersScenario {
   /** At 1 Mbit/s one batch takes 2.4 s, so only partial messages show that the holder runs. */
   @Test
   void saleSurvivesIfTheHoldersSharedQueueIsVerySlow() {
-    rollBackSeoulAndCapHolder();
+    rollBackSeoulAndCapHolder(false);
     network.reportPartialMessagesOfCaps();
     network.capBandwidth(TOKYO_2, 125_000, ofMinutes(5));
 
@@ -424,11 +449,17 @@ class SlowHolderTest extends CrashedHoldersScenario {
     healAndCheckHistory();
   }
 
-  private void rollBackSeoulAndCapHolder() {
+  private void rollBackSeoulAndCapHolder(boolean reportsCommit) {
     startCluster();
     MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     network.cutLink(TOKYO_2, SEOUL);
+    if (reportsCommit) {
+      appendLongTail();
+      saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+      // tokyo-2 saves its commit index.
+      cluster.runFor(ofMillis(1200));
+    } else {
     // One commit covers the tail and the sale, and tokyo-2 does not learn of it.
     Rule acknowledgements =
         network.holdMessages(isFrom(SEOUL).and(hasType(Message.AppendAccepted.class)));
@@ -438,6 +469,7 @@ class SlowHolderTest extends CrashedHoldersScenario {
     network.cutLink(TOKYO_1, TOKYO_2);
     acknowledgements.releaseMessages();
     saleIndex = awaitOk(sale).getResponse().getIndex();
+    }
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
     cluster.runFor(ofMillis(500));
     network.healAllLinks();

@@ -1,0 +1,77 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.sunlog.core.support.Limits;
+import io.sunlog.core.disk.DiskRequest;
+import io.sunlog.core.message.Message;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The leader restarts without its last commit index, and seoul-1 has a snapshot after that. */
+class MissingDigestTest extends Scenario {
+  /** Without its log, seoul-1 has no digest that would show that the leader was not reverted. */
+  @Test
+  @ExpectedToFail(value = "HANG-110", withExceptions = AssertionError.class)
+  void intactLeaderKeepsRunningBesideAPeerWithACorruptLog() {
+    killLeaderAfterSnapshot();
+    getReplica(SEOUL).corruptDisk(MissingDigestTest::corruptLogSegments);
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(SEOUL);
+  }
+
+  @Test
+  void intactLeaderKeepsRunningBesideAnIntactPeer() {
+    killLeaderAfterSnapshot();
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getEvents(DISK_FLAGGED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  private void killLeaderAfterSnapshot() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(4096).build());
+    startCluster();
+    getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.SNAPSHOT);
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(20_000)));
+    pollUntil("the snapshot", () -> getReporters(SNAPSHOT_SAVED).contains(SEOUL));
+    cluster.runFor(ofMillis(10));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, SEOUL);
+    // A power loss can drop this file's last write.
+    try {
+      getReplica(TOKYO_1).getFileSystem().deleteFile("commit-position");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    getReplica(TOKYO_1).repairDiskSpeed();
+    network.dropMessages(hasType(Message.VoteRequest.class).or(hasType(Message.FastVote.class)));
+  }
+
+  private static void corruptLogSegments(MemoryFileSystem fileSystem) {
+    try {
+      for (String name : fileSystem.listFiles()) {
+        if (name.matches("log-\\d+")) {
+          fileSystem.flipBit(name, 44, 0);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
