@@ -27,7 +27,7 @@ A flagged peer could omit its unknown digest, which would end HANG-110. It can s
 | 4,500 standard seeds from 91000000, and 3,000 of the rollback profile from 92000000, at 3598d3a3 | The two failures above |
 | `check_intact_restarts.py`: 30 rounds of kills and power losses of all three replicas at writes and fsyncs, with removed runtime directories and a second cluster | No flagged disk; all 2,700 acknowledged orders survived |
 | The scripts of LOSS-3 (5), LOSS-10 (2), LOSS-42 (2) and HANG-78 (2) | Passed after a repair of their set-up: a command's exit outlasted the window of 1 s, and the disk counter exposed their snapshots |
-| The scripts of LOSS-24 and HANG-99 | RESULT_TAIL |
+| The scripts of LOSS-24 and HANG-99 | Failed, and passed once each after the fix of the fetch |
 | The script of WRONG-15 | Its set-up failed: a replica must restart within 4 s, on three busy cores |
 
 The commit gate has a cost on slow disks. These are simulated, with 20 writes a second at tokyo-2 for 30 s, and the given fsync time on the six distant replicas:
@@ -41,7 +41,7 @@ The commit gate has a cost on slow disks. These are simulated, with 20 writes a 
 | 4 s | 2.0 s | 5 s | 38 |
 | 9 s | 1.8 s | 5 s | 344, and 7.3 s in a row |
 
-Round trips of 0.6 to 5 s to those six, handoffs and killed leaders caused no run of failed writes above 8.4 s.
+With round trips of 0.6 to 5 s to those six, writes failed for at most 2.1 s in a row. With fsyncs of 2 s and a killed leader it was 8.4 s.
 
 ## Changed tests
 

@@ -125,7 +125,8 @@ public final class LogTailExchange {
                 peer ->
                     isBlocked(peer)
                         && peers.isConnected(
-                            peer, heartbeat -> log.getLastPosition().isAfter(heartbeat.lastPosition())))
+                            peer,
+                            heartbeat -> log.getLastPosition().isAfter(heartbeat.lastPosition())))
             > 0;
   }
 

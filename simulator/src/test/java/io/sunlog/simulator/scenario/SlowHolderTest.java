@@ -460,15 +460,15 @@ class SlowHolderTest extends CrashedHoldersScenario {
       // tokyo-2 saves its commit index.
       cluster.runFor(ofMillis(1200));
     } else {
-    // One commit covers the tail and the sale, and tokyo-2 does not learn of it.
-    Rule acknowledgements =
-        network.holdMessages(isFrom(SEOUL).and(hasType(Message.AppendAccepted.class)));
-    appendLongTail();
-    Call sale = submitOrder(TOKYO_1, SEAT);
-    cluster.runFor(ofMillis(50));
-    network.cutLink(TOKYO_1, TOKYO_2);
-    acknowledgements.releaseMessages();
-    saleIndex = awaitOk(sale).getResponse().getIndex();
+      // One commit covers the tail and the sale, and tokyo-2 does not learn of it.
+      Rule acknowledgements =
+          network.holdMessages(isFrom(SEOUL).and(hasType(Message.AppendAccepted.class)));
+      appendLongTail();
+      Call sale = submitOrder(TOKYO_1, SEAT);
+      cluster.runFor(ofMillis(50));
+      network.cutLink(TOKYO_1, TOKYO_2);
+      acknowledgements.releaseMessages();
+      saleIndex = awaitOk(sale).getResponse().getIndex();
     }
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2, SEOUL);
     cluster.runFor(ofMillis(500));
