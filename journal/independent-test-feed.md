@@ -39,5 +39,6 @@ It now applies to an index that some replica stores, and the same 600 seeds pass
 ## Not fixed or not checked
 
 - A directory of e15b2a44 or cffc894 does not tell a deleted prefix from one that no replica stores. It still reads as `log_compacted` until the peer that stores it connects.
-- `FastLeadersTest` still fails. A fix must count a log time that a successor adopts as a gain of its clock, which changes the design.
+- The hold test ran before [`InheritedGain`](round-trip-clock-bounds.md#successive-fast-leaders) was added. By reading, that can only delay log time.
+- Of the retention's changed tests, the diffs of five classes were read, and fit the new contract. Those of `FeedTest`, `FeedHistoryTest`, `ChangeFeedTest`, the watermark and the clocks were not.
 - No replica was down for more than 5 minutes on real processes, and no age limit was used there.
