@@ -30,7 +30,7 @@ A request without `expected_revision` can still overwrite a later change after i
 - Old entries have a decoder but no encoder. A recovery re-encoded the entries of its uncertain tail, which would have failed on an upgraded log. It now copies their bytes.
 
 **Cost.** A move starts one commit later: 33 ms from Tokyo on `paired.yaml`. If the target fails during the handoff of an idle cluster, writes resume after 956 to 965 ms over ten phases of the heartbeats, against 863 to 967 ms before: the announcement of that commit is always the leader's last message, as one is under load.
-`FailoverTest`'s limit of 950 ms held for seven of those phases, and the test now lets the controller start the handoff.
+`FailoverTest`'s limit of 950 ms held for seven of those phases, and the test now lets the controller start the handoff. [An independent test](independent-test-admin.md) found that it held for all ten on 30b2e9ac, and restored it.
 Every acknowledgement loses the 350 ms wait, and a pin also the round of file reads of up to 1.5 s.
 
 **Tests.** `OperatorRequestTest`, `AnnouncementDurabilityTest`, `CallLifecycleTest`, and `OperatorMonitor` in every simulated run.
