@@ -81,3 +81,6 @@ The filter was a wrong guess. A discard itself lowers the offset at 100%, so the
 
 **Cost.** Every hold is 25 ms later for each change of leader, and up to 1 s once after the successor has had a delayed reply. The 125 ms of a distant handoff were there before.
 A successor that has restarted since its predecessor's last reply has no samples, and passes on one gain.
+
+The reviewer then showed that the fixed 25 ms do not cover clocks that are 40% fast (`VeryFastLeadersTest`). A bound without a rate was tried: log time is monotonic, so between two replies it is at least the earlier one's.
+That passed at 40%, but not at 100%, and its 100 ms for each takeover failed `LogTimeTest.successorThatReceivedTheLastEntryLateContinuesTheLeadersLogTime`. It was reverted, and that part of WRONG-18 stays open.

@@ -9,8 +9,35 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetainedIndexFileTest {
+  /**
+   * Version 2 saved the deleted prefix as absent, and has no file that tells it from a lost one.
+   */
+  @Test
+  @ExpectedToFail(value = "OTHER-36", withExceptions = AssertionError.class)
+  void prefixThatVersion2DeletedIsNotCompactedBeforeThePeersReport(@TempDir Path path)
+      throws IOException {
+    FileSystem directory = LocalFileSystem.open(path);
+    AbsentIndexFile.writeIndexes(directory, IndexSet.ofRange(1, 49));
+
+    long expiryIndex = FeedRecovery.recoverExpiryIndex(directory);
+    IndexSet absent = FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100));
+
+    try (Feed feed =
+        new Feed(
+            directory,
+            StorageOptions.DEFAULT,
+            List.of(),
+            new DetachedFeed(directory, List.of()),
+            absent,
+            expiryIndex,
+            100)) {
+      assertThat(feed.readRecords(49, 1, 1)).isEqualTo(new FeedReadResult.Missing(1, 100));
+    }
+  }
+
   @Test
   void deletedPrefixIsAnExpiredGapThatAPeerMayStore(@TempDir Path path) throws IOException {
     FileSystem directory = LocalFileSystem.open(path);
