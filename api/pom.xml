@@ -38,6 +38,7 @@
           <protocVersion>${protobuf.version}</protocVersion>
           <!-- The class of a removed message would no longer compile. -->
           <cleanOutputDirectories>true</cleanOutputDirectories>
+          <incrementalCompilation>false</incrementalCompilation>
           <sourceDirectories>
             <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
           </sourceDirectories>

@@ -68,7 +68,7 @@ inline enterNextTerm() {
 }
 
 /* Lease.fromPromise. Each lease lasts for as long as any majority's promises allow. */
-inline endWithholding() {
+inline endVoteLease() {
   withholding = withholding & ~BIT(self);
 #ifndef FROZEN_CLOCKS
   leaseHolders = (COUNT(withholding) < MAJORITY -> 0 : leaseHolders);
@@ -171,7 +171,7 @@ end:
   do
   :: d_step { term[self] < MAX_TERM -> enterNextTerm() }
   :: d_step { durableTerm[self] < term[self] -> durableTerm[self] = term[self] }
-  :: d_step { HAS(withholding, self) -> endWithholding() }
+  :: d_step { HAS(withholding, self) -> endVoteLease() }
   :: d_step {
        term[self] == 1 && COUNT(withholding) >= MAJORITY -> leaseHolders = leaseHolders | BIT(self)
      }

@@ -26,7 +26,7 @@ byte witnessed[N];
 byte sentTick, sentCommit;
 byte confirmedTick[N];
 
-/* PeerMarks: the sets of peers that know a later index, and a later counter, than the copy's. */
+/* PeerWatermarks: the sets of peers that know a later index, and a later counter, than the copy's. */
 byte knowLaterIndex, knowLaterCounter;
 
 /* The copy to which the victim's disk returns. */

@@ -20,7 +20,7 @@ import urllib.request
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-GENERATOR_CLASS = "io.sunlog.core.apply.StateGenerator"
+GENERATOR_CLASS = "io.sunlog.core.execution.StateGenerator"
 OPTIONS_VARIABLE = "SUNLOG_REPLICA_JAVA_OPTIONS"
 SESSION_COUNT = 1 << 20
 READY_TIMEOUT_S = 600

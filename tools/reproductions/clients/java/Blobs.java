@@ -124,7 +124,7 @@ public final class Blobs implements StateMachine, StateMachineFactory {
                   () -> {
                     for (int count = 0; count < values[0]; count++) {
                       submitter.submitRequest(
-                          new io.sunlog.core.request.Request.Read(
+                          new io.sunlog.core.model.request.Request.Read(
                               encodeRequest(0, values[1], 0, 0)),
                           (_, _, _) -> answered.countDown(),
                           count);

@@ -7,7 +7,7 @@ import io.sunlog.cli.remote.CredentialOptions;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.SunlogException;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.server.Settings;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.sunlog.cli;
 
 import io.sunlog.cli.remote.JsonOutput;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.simulator.campaign.Campaign;
 import io.sunlog.simulator.campaign.FaultProfile;
 import io.sunlog.simulator.campaign.Simulation;

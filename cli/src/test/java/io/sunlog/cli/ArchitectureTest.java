@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,9 +17,10 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -28,10 +30,24 @@ class ArchitectureTest {
           .importPackages("io.sunlog");
 
   private static final String[] EXECUTION_PACKAGES = {
-    "io.sunlog.core.execution", "io.sunlog.core.session"
+    "io.sunlog.core.execution.machine", "io.sunlog.core.execution.session"
   };
 
-  private static final String SCOPE_LOCK_CLASS = "io.sunlog.core.execution.ScopeLocks$Stripe";
+  /** The packages below io.sunlog.core, the lowest layer first. */
+  private static final List<String> CORE_LAYERS =
+      List.of(
+          "model tuning legacy",
+          "state",
+          "execution",
+          "recovery",
+          "admin",
+          "consensus",
+          "transfer",
+          "read",
+          "gateway");
+
+  private static final String SCOPE_LOCK_CLASS =
+      "io.sunlog.core.execution.machine.ScopeLocks$Stripe";
 
   /** For each module, the packages below io.sunlog that it may use, transitive ones included. */
   private static final Map<String, String> ALLOWED_DEPENDENCIES =
@@ -75,6 +91,32 @@ class ArchitectureTest {
   }
 
   @Test
+  void eachLayerOfTheCoreUsesOnlyLowerOnes() {
+    List<String> usablePackages = new ArrayList<>();
+    for (String layer : CORE_LAYERS) {
+      String[] packages =
+          Arrays.stream(layer.split(" "))
+              .map(name -> "io.sunlog.core." + name + "..")
+              .toArray(String[]::new);
+      usablePackages.addAll(List.of(packages));
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages)
+          .should()
+          .dependOnClassesThat(
+              resideInAPackage("io.sunlog.core..")
+                  .and(not(resideInAnyPackage(usablePackages.toArray(String[]::new)))))
+          .check(CLASSES);
+    }
+    classes()
+        .that()
+        .resideInAPackage("io.sunlog.core.*..")
+        .should()
+        .resideInAnyPackage(usablePackages.toArray(String[]::new))
+        .check(CLASSES);
+  }
+
+  @Test
   void onlyTheExecutionPackageUsesTheReplicatedState() {
     noClasses()
         .that()
@@ -94,16 +136,15 @@ class ArchitectureTest {
         .areAssignableTo(PendingCommands.class)
         .orShould()
         .dependOnClassesThat()
-        .resideInAPackage("io.sunlog.core.session")
+        .resideInAPackage("io.sunlog.core.execution.session")
         .check(CLASSES);
   }
 
   @Test
   void executionUsesNoComponentOfTheProtocol() {
-    String[] valueTypePackages =
-        Stream.of("disk", "legacy", "log", "memory", "quorum", "request", "support", "tuning")
-            .map(name -> "io.sunlog.core." + name)
-            .toArray(String[]::new);
+    String[] valueTypePackages = {
+      "io.sunlog.core.model..", "io.sunlog.core.tuning", "io.sunlog.core.legacy"
+    };
     noClasses()
         .that()
         .resideInAnyPackage(EXECUTION_PACKAGES)
@@ -114,7 +155,7 @@ class ArchitectureTest {
                 .and(not(resideInAnyPackage(valueTypePackages))))
         .orShould()
         .transitivelyDependOnClassesThat()
-        .resideInAPackage("io.sunlog.core.context")
+        .resideInAPackage("io.sunlog.core.state..")
         .check(CLASSES);
   }
 

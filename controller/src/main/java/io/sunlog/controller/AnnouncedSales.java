@@ -1,6 +1,6 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.ExportedState;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.sunlog.controller;
 
 import io.sunlog.controller.Explanation.Decision;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.sunlog.controller;
 
 import io.sunlog.controller.GatewayMeter.Increment;
 import io.sunlog.controller.GatewayMeter.Rates;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
 import java.util.Collections;
 import java.util.List;

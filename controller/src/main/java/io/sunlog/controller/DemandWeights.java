@@ -1,7 +1,7 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 
 /** Each gateway's share of the demand, and the region that dominates it, if any. */
 final class DemandWeights {

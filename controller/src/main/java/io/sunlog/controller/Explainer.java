@@ -2,8 +2,8 @@ package io.sunlog.controller;
 
 import io.sunlog.controller.Explanation.Pins;
 import io.sunlog.controller.Explanation.RegionObservation;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.ReadStrategy;

@@ -1,6 +1,6 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import java.util.ArrayList;

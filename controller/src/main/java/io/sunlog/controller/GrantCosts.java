@@ -1,6 +1,6 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 
 /** What granting one scope would save and cost under one leader and replication quorum. */
 final class GrantCosts {

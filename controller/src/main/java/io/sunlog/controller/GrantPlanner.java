@@ -2,7 +2,7 @@ package io.sunlog.controller;
 
 import io.sunlog.controller.GrantCosts.Offer;
 import io.sunlog.controller.ScopeProfile.ScopeClass;
-import io.sunlog.core.log.Grant;
+import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.ScopeDemand;

@@ -1,6 +1,6 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

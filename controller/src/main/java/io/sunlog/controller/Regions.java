@@ -1,7 +1,7 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

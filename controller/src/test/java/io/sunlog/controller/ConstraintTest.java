@@ -3,7 +3,7 @@ package io.sunlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.Simulation.Result;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;

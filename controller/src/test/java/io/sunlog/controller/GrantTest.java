@@ -2,7 +2,7 @@ package io.sunlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.Grant;
+import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
 import java.util.Map;

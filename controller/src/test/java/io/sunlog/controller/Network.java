@@ -2,8 +2,8 @@ package io.sunlog.controller;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.quorum.Membership.Member;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership.Member;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.sunlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.TuningPolicy;

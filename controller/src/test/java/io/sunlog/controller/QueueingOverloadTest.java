@@ -2,7 +2,7 @@ package io.sunlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,7 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.log.Grant;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;

@@ -1,8 +1,8 @@
 package io.sunlog.controller;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import io.sunlog.core.tuning.Plan;

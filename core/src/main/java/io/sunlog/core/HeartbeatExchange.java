@@ -1,24 +1,24 @@
 package io.sunlog.core;
 
-import io.sunlog.core.clock.ClockSample;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.election.FastElection;
-import io.sunlog.core.election.LeaderSuspicion;
-import io.sunlog.core.feed.SnapshotOfferGate;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.leader.LeaderRole;
-import io.sunlog.core.lease.LeaseDuration;
-import io.sunlog.core.lease.Leases;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.ReportedLogTimes;
+import io.sunlog.core.consensus.election.FastElection;
+import io.sunlog.core.consensus.election.LeaderSuspicion;
+import io.sunlog.core.consensus.leader.LeaderRole;
+import io.sunlog.core.consensus.lease.LeaseDuration;
+import io.sunlog.core.consensus.lease.Leases;
+import io.sunlog.core.consensus.replication.Replicator;
+import io.sunlog.core.model.clock.ClockSample;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.CommitGuard;
-import io.sunlog.core.recovery.PeerMarks;
+import io.sunlog.core.recovery.PeerWatermarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RevertDetector;
-import io.sunlog.core.replication.Replicator;
-import io.sunlog.core.state.ReplicatedLog;
-import io.sunlog.core.state.TermState;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.peer.ReportedLogTimes;
+import io.sunlog.core.transfer.SnapshotOfferGate;
 import java.util.Objects;
 
 /** Sends this replica's heartbeats, answers those of its peers, and acts on the replies. */
@@ -26,7 +26,7 @@ record HeartbeatExchange(
     ReplicaContext context,
     LocalState local,
     Recovery recovery,
-    PeerMarks peerMarks,
+    PeerWatermarks peerWatermarks,
     RevertDetector revertDetector,
     CommitGuard commitGuard,
     SnapshotOfferGate offerGate,
@@ -61,8 +61,8 @@ record HeartbeatExchange(
     }
     TermState terms = local.terms();
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
-    peerMarks.recordHeartbeat(sender, senderBootId, heartbeat);
-    if (peerMarks.acceptsMessage(sender, heartbeat)) {
+    peerWatermarks.recordHeartbeat(sender, senderBootId, heartbeat);
+    if (peerWatermarks.acceptsMessage(sender, heartbeat)) {
       suspicion.recordHeartbeat(sender);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
       recovery.recordHeartbeat(sender);
@@ -96,9 +96,9 @@ record HeartbeatExchange(
             local.log().getLogTimeMillis(),
             context.getLimits().heapBytes(),
             reporter.versions().createOwnReport(),
-            peerMarks.createReport(sender, heartbeat),
+            peerWatermarks.createReport(sender, heartbeat),
             terms.getTerm(),
-            leases.getWithholdingNanos(),
+            leases.getVoteLeaseNanos(),
             terms.getLeaseNanos(),
             leaderRole.renewGrants(),
             computeUnreachableLogTime(heartbeat)));

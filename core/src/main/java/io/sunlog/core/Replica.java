@@ -1,29 +1,27 @@
 package io.sunlog.core;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.catchup.CatchUp;
-import io.sunlog.core.catchup.LogChunkSender;
-import io.sunlog.core.catchup.LogTailExchange;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.clock.ReplicaTime;
-import io.sunlog.core.context.Effects;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.context.ReplicaOptions;
-import io.sunlog.core.control.ScopeMeter;
-import io.sunlog.core.control.Tuner;
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.election.Candidate;
-import io.sunlog.core.election.DisasterRecovery;
-import io.sunlog.core.election.FastElection;
-import io.sunlog.core.election.LeaderSuspicion;
-import io.sunlog.core.election.Voter;
-import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.execution.BatchExecutor;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.execution.StateLoader;
-import io.sunlog.core.feed.FeedHistory;
-import io.sunlog.core.feed.SnapshotOfferGate;
+import io.sunlog.core.admin.ReportedVersions;
+import io.sunlog.core.admin.ScopeMeter;
+import io.sunlog.core.admin.Tuner;
+import io.sunlog.core.admin.VersionGuard;
+import io.sunlog.core.consensus.election.Candidate;
+import io.sunlog.core.consensus.election.DisasterRecovery;
+import io.sunlog.core.consensus.election.FastElection;
+import io.sunlog.core.consensus.election.LeaderSuspicion;
+import io.sunlog.core.consensus.election.Voter;
+import io.sunlog.core.consensus.leader.Administrator;
+import io.sunlog.core.consensus.leader.LeaderRole;
+import io.sunlog.core.consensus.lease.Grantor;
+import io.sunlog.core.consensus.lease.LeaseHolder;
+import io.sunlog.core.consensus.lease.Leases;
+import io.sunlog.core.consensus.replication.Follower;
+import io.sunlog.core.consensus.replication.Replicator;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.Snapshotter;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.gateway.ChannelHost;
 import io.sunlog.core.gateway.ControlRequests;
 import io.sunlog.core.gateway.Gateway;
@@ -31,45 +29,47 @@ import io.sunlog.core.gateway.GatewayIntake;
 import io.sunlog.core.gateway.PendingBatch;
 import io.sunlog.core.gateway.RequestChannel;
 import io.sunlog.core.gateway.Router;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.leader.Administrator;
-import io.sunlog.core.leader.LeaderRole;
-import io.sunlog.core.lease.Grantor;
-import io.sunlog.core.lease.LeaseHolder;
-import io.sunlog.core.lease.Leases;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ChangeResult;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.IdleLogTime;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.metrics.LatestReport;
-import io.sunlog.core.metrics.LoadMeter;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.clock.ReplicaTime;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ChangeResult;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.PendingResults;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.CommitGuard;
-import io.sunlog.core.recovery.PeerMarks;
+import io.sunlog.core.recovery.PeerWatermarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.recovery.RevertDetector;
-import io.sunlog.core.replication.Follower;
-import io.sunlog.core.replication.Replicator;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.PendingResults;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.snapshot.SnapshotReceiver;
-import io.sunlog.core.snapshot.SnapshotSender;
-import io.sunlog.core.snapshot.Snapshotter;
-import io.sunlog.core.state.TermState;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.Effects;
+import io.sunlog.core.state.context.LatestReport;
+import io.sunlog.core.state.context.LoadMeter;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.context.ReplicaOptions;
+import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.transfer.CatchUp;
+import io.sunlog.core.transfer.FeedHistory;
+import io.sunlog.core.transfer.LogChunkSender;
+import io.sunlog.core.transfer.LogTailExchange;
+import io.sunlog.core.transfer.SnapshotOfferGate;
+import io.sunlog.core.transfer.SnapshotReceiver;
+import io.sunlog.core.transfer.SnapshotSender;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ScopeDemand;
-import io.sunlog.core.version.ReportedVersions;
-import io.sunlog.core.version.VersionGuard;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
 import java.util.Objects;
@@ -90,7 +90,7 @@ public final class Replica {
   private final LocalState local;
   private final TermState terms;
   private final Recovery recovery;
-  private final PeerMarks peerMarks;
+  private final PeerWatermarks peerWatermarks;
   private final RevertDetector revertDetector;
   private final CommitGuard commitGuard;
   private final Applier applier;
@@ -146,9 +146,9 @@ public final class Replica {
     terms = local.terms();
     takenCommitIndex = local.log().getCommitIndex();
     recovery = new Recovery(context, local, recovered);
-    peerMarks = new PeerMarks(local, recovery.getOwnEntries());
+    peerWatermarks = new PeerWatermarks(local, recovery.getOwnEntries());
     local.log().addListener(recovery.getOwnEntries());
-    revertDetector = new RevertDetector(context, local, recovery, peerMarks);
+    revertDetector = new RevertDetector(context, local, recovery, peerWatermarks);
     local.log().addListener(revertDetector);
     commitGuard = new CommitGuard(context, local, recovery);
     local.log().addListener(recovery);
@@ -244,7 +244,7 @@ public final class Replica {
             context,
             local,
             recovery,
-            peerMarks,
+            peerWatermarks,
             revertDetector,
             commitGuard,
             offerGate,
@@ -314,7 +314,7 @@ public final class Replica {
 
   private void dispatchUnlessFenced(int sender, long senderBootId, Message message) {
     if (senderBootId == local.peers().getBootId(sender)
-        && peerMarks.acceptsMessage(sender, message)
+        && peerWatermarks.acceptsMessage(sender, message)
         && (!local.peers().isExcluded(sender)
             || message instanceof Message.HeartbeatReply
             || message instanceof Message.ProxyRequest
@@ -585,11 +585,11 @@ public final class Replica {
         voter.handleRequest(sender, senderBootId, request);
       }
       case Message.VoteReply reply -> {
-        peerMarks.recordMark(sender, reply.mark());
+        peerWatermarks.recordMark(sender, reply.mark());
         candidate.handleReply(sender, reply);
       }
       case Message.FastVote vote -> {
-        peerMarks.recordMark(sender, vote.mark());
+        peerWatermarks.recordMark(sender, vote.mark());
         fastElection.handleVote(sender, vote.ballot());
       }
       case Message.Append append -> {
@@ -608,7 +608,7 @@ public final class Replica {
         }
       }
       case Message.AppendAccepted reply -> {
-        peerMarks.recordMark(sender, reply.mark());
+        peerWatermarks.recordMark(sender, reply.mark());
         if (enterTerm(reply.term())) {
           leaderRole.handleAccepted(sender, senderBootId, reply);
         }

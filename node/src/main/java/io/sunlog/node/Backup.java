@@ -1,6 +1,6 @@
 package io.sunlog.node;
 
-import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.nio.file.Path;

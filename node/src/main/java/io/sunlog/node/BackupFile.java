@@ -1,16 +1,16 @@
 package io.sunlog.node;
 
-import io.sunlog.core.disk.UnsupportedVersionException;
-import io.sunlog.core.execution.CheckedFactory;
-import io.sunlog.core.execution.LostIndexes;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload.ClusterVersion;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Digests;
-import io.sunlog.core.support.Versions;
+import io.sunlog.core.execution.machine.CheckedFactory;
+import io.sunlog.core.execution.machine.LostIndexes;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.disk.UnsupportedVersionException;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload.ClusterVersion;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Digests;
+import io.sunlog.core.model.support.Versions;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.BufferedInputStream;

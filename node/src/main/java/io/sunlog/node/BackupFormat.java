@@ -1,9 +1,9 @@
 package io.sunlog.node;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Versions;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Versions;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;

@@ -1,9 +1,9 @@
 package io.sunlog.node;
 
-import io.sunlog.core.execution.LostIndexes;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Digests;
+import io.sunlog.core.execution.machine.LostIndexes;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Digests;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.sunlog.node;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.sunlog.node;
 
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.model.log.AppliedEntry;
 import java.util.List;
 
 /**

@@ -1,13 +1,13 @@
 package io.sunlog.node;
 
-import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.execution.CallbackQueue;
-import io.sunlog.core.execution.ExecutionTimer;
-import io.sunlog.core.execution.StateExecutor;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.CallbackQueue;
+import io.sunlog.core.execution.machine.ExecutionTimer;
+import io.sunlog.core.execution.machine.StateExecutor;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

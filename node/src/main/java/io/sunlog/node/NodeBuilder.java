@@ -1,8 +1,8 @@
 package io.sunlog.node;
 
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.tls.ReplicaTls;

@@ -1,8 +1,8 @@
 package io.sunlog.node;
 
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.storage.StorageIdentity;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress where this replica accepts connections from its peers
  * @param peerAddresses the address at which this replica reaches each replica, by index. The
  *     element {@code self} is not used. A host name is resolved at each connection attempt
- * @param strictRestart see {@link io.sunlog.core.context.ReplicaOptions#strictRestart}
+ * @param strictRestart see {@link io.sunlog.core.state.context.ReplicaOptions#strictRestart}
  * @param tls the credentials for mutual TLS with the peers, or null to use no TLS
  * @param logId equal on all replicas. Unless it is derived from {@code clusterId}, a new cluster
  *     needs {@link SunlogNode#permitBootstrap}

@@ -1,13 +1,13 @@
 package io.sunlog.node;
 
-import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.execution.StateLoader;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.execution.machine.StateLoader;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.statemachine.StateMachineFactory;

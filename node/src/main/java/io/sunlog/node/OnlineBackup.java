@@ -1,6 +1,6 @@
 package io.sunlog.node;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

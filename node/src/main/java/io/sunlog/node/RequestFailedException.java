@@ -1,6 +1,6 @@
 package io.sunlog.node;
 
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
 
 /** A request of a {@link NodeSession} that ended without a result. */
 @StableApi

@@ -1,10 +1,10 @@
 package io.sunlog.node;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.IndexRanges;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IndexRanges;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.BootstrapPermit;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;

@@ -3,22 +3,22 @@ package io.sunlog.node;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.Replica;
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.context.ReplicaOptions;
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.execution.StateLoader;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
-import io.sunlog.core.support.Versions;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.execution.machine.StateLoader;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
+import io.sunlog.core.model.support.Versions;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.node.loop.BackgroundLogger;
 import io.sunlog.node.loop.DiskWorkers;
+import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.node.loop.FeedAccess;
-import io.sunlog.node.loop.LoopBorrower;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.loop.ProtocolLoop;
 import io.sunlog.node.metrics.NodeCounters;
@@ -195,7 +195,7 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
-  public LoopBorrower getLoopBorrower() {
+  public EventLoopMigrator getEventLoopMigrator() {
     return loop.getBorrower();
   }
 

@@ -1,8 +1,8 @@
 package io.sunlog.node;
 
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachineFactory;

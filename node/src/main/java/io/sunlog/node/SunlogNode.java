@@ -1,12 +1,12 @@
 package io.sunlog.node;
 
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.host.Drain;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
-import io.sunlog.node.loop.LoopBorrower;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
+import io.sunlog.core.state.Drain;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.BootstrapPermit;
 import io.sunlog.node.storage.FeedUsage;
@@ -86,7 +86,7 @@ public interface SunlogNode extends AutoCloseable {
   RequestSubmitter createSubmitter(Executor eventLoop);
 
   /** Returns the means by which such an event loop can run on the protocol thread. */
-  LoopBorrower getLoopBorrower();
+  EventLoopMigrator getEventLoopMigrator();
 
   /** Returns the interval between polls of the clients' sockets that the cluster's load needs. */
   default long getLoadIntervalNanos() {

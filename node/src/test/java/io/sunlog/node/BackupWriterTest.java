@@ -3,11 +3,11 @@ package io.sunlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

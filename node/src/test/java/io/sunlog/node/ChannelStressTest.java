@@ -2,12 +2,12 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
+import io.sunlog.core.model.support.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -2,8 +2,8 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;

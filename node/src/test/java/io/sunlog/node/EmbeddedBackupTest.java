@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;

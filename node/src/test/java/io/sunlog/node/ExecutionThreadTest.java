@@ -3,9 +3,9 @@ package io.sunlog.node;
 import static io.sunlog.node.InProcessCluster.submitRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

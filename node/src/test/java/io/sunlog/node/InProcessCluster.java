@@ -2,14 +2,14 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.transport.LoopbackAddresses;

@@ -2,8 +2,8 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.transport.LoopbackAddresses;
 import io.sunlog.statemachine.Snapshot;

@@ -3,10 +3,10 @@ package io.sunlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.sunlog.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;

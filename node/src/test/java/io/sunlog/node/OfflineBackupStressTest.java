@@ -2,12 +2,12 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;

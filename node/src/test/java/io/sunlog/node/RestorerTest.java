@@ -3,9 +3,9 @@ package io.sunlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.IndexRanges;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.log.IndexRanges;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.statemachine.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.sunlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sunlog.core.execution.CheckedFactory;
-import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.execution.machine.CheckedFactory;
+import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;

@@ -2,9 +2,9 @@ package io.sunlog.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.sunlog.server;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.tls.ReplicaTls;

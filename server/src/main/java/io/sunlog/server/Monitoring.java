@@ -1,7 +1,7 @@
 package io.sunlog.server;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.server.dashboard.DashboardDocument;

@@ -1,6 +1,6 @@
 package io.sunlog.server;
 
-import io.sunlog.core.host.Drain;
+import io.sunlog.core.state.Drain;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;

@@ -132,7 +132,7 @@ public final class SunlogServer implements AutoCloseable {
     int maxConnections = (int) Math.min(descriptorCount, memory.getMaxConnections());
     ClientNetwork network =
         new ClientNetwork(
-            maxConnections, memory, node.getLoopBorrower(), node::getLoadIntervalNanos);
+            maxConnections, memory, node.getEventLoopMigrator(), node::getLoadIntervalNanos);
     stopActions.push(network::close);
     FeedService feed = new FeedService(node, configuration.node());
     stopActions.push(feed::close);

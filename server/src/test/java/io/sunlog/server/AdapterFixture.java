@@ -6,7 +6,7 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
@@ -41,7 +41,7 @@ final class AdapterFixture {
     this.configuration = configuration;
     network =
         registerResource(
-            new ClientNetwork(maxConnections, memory, node.getLoopBorrower(), () -> 0));
+            new ClientNetwork(maxConnections, memory, node.getEventLoopMigrator(), () -> 0));
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
     TrafficHistory traffic = new TrafficHistory(configuration.node().membership());
     RequestService service = new RequestService(node, configuration.node(), feed, network, traffic);

@@ -12,11 +12,11 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
@@ -65,7 +65,7 @@ class AdapterTest {
   void startAdapters(@TempDir Path directory) throws IOException {
     configuration = TestConfigurations.createCluster(directory, 1).getFirst();
     ClientNetwork network =
-        registerResource(new ClientNetwork(MAX_CONNECTIONS, node.getLoopBorrower(), () -> 0));
+        registerResource(new ClientNetwork(MAX_CONNECTIONS, node.getEventLoopMigrator(), () -> 0));
     FeedService feed = registerResource(new FeedService(node, configuration.node()));
     TrafficHistory traffic = new TrafficHistory(configuration.node().membership());
     RequestService service = new RequestService(node, configuration.node(), feed, network, traffic);

@@ -17,7 +17,7 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.Row;
 import io.sunlog.api.v1.SunlogGrpc;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.server.RawHttpClient.Answer;
 import java.io.IOException;

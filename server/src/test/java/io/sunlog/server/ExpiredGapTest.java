@@ -9,7 +9,7 @@ import io.grpc.ManagedChannelBuilder;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.storage.FeedRetention;

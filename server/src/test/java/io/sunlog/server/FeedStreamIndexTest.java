@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;

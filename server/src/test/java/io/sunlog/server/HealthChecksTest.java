@@ -2,7 +2,7 @@ package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.monitoring.HealthChecks;

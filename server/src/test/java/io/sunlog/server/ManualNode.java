@@ -1,24 +1,24 @@
 package io.sunlog.server;
 
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.host.Drain;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.memory.MemoryUse;
-import io.sunlog.core.message.VersionReport;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.metrics.Measurements;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.OutcomeListener;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.memory.MemoryUse;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
+import io.sunlog.core.state.Drain;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.Measurements;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
-import io.sunlog.node.loop.LoopBorrower;
+import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.FeedUsage;
@@ -80,8 +80,8 @@ final class ManualNode implements SunlogNode {
   }
 
   @Override
-  public LoopBorrower getLoopBorrower() {
-    return new LoopBorrower(() -> {});
+  public EventLoopMigrator getEventLoopMigrator() {
+    return new EventLoopMigrator(() -> {});
   }
 
   @Override

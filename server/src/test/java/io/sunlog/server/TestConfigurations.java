@@ -2,8 +2,8 @@ package io.sunlog.server;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.storage.FeedRetention;
@@ -58,7 +58,7 @@ final class TestConfigurations {
                         addresses.subList(0, replicaCount),
                         TuningPolicy.AUTOMATIC_WITH_LEASES,
                         new FeedRetention(1L << 30, 1, Duration.ofDays(1)),
-                        io.sunlog.core.support.Limits.DEFAULT.withHeapBytes(1L << 30),
+                        io.sunlog.core.model.support.Limits.DEFAULT.withHeapBytes(1L << 30),
                         false,
                         null,
                         LogId.deriveFrom("test")),

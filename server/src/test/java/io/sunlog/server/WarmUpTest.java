@@ -2,7 +2,7 @@ package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.node.TrainingCluster;
 import org.junit.jupiter.api.Test;
 

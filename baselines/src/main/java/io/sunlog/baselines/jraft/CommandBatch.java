@@ -1,7 +1,7 @@
 package io.sunlog.baselines.jraft;
 
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload.ClientCommand;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.Payload.ClientCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

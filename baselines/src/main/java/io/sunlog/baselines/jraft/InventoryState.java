@@ -1,14 +1,14 @@
 package io.sunlog.baselines.jraft;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.AppliedEntry.Disposition;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.Payload.ClientCommand;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.session.SessionTable;
-import io.sunlog.core.session.SessionTable.Execution;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.execution.session.SessionTable.Execution;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.AppliedEntry.Disposition;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.Payload.ClientCommand;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.statemachine.StateMachine;

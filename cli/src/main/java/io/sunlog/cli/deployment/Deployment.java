@@ -1,7 +1,7 @@
 package io.sunlog.cli.deployment;
 
 import io.sunlog.bench.topology.Topology;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.server.Addresses;
 import io.sunlog.server.ServerConfiguration;

@@ -3,7 +3,7 @@ package io.sunlog.cli.deployment;
 import io.sunlog.bench.cluster.CredentialPaths;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.cli.remote.JsonOutput;
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
 import io.sunlog.server.DeliveredPermit;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.sunlog.cli.deployment;
 
 import io.netty.util.NetUtil;
 import io.sunlog.bench.cluster.CredentialPaths;
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

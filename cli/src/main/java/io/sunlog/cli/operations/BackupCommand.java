@@ -5,7 +5,7 @@ import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.TextTable;
 import io.sunlog.client.SunlogClient;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.node.Backup;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.storage.DirectoryInspector.Report;

@@ -2,11 +2,11 @@ package io.sunlog.cli.operations;
 
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.client.SunlogException;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.IndexRanges;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.IndexRanges;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.StateMachineGuard;

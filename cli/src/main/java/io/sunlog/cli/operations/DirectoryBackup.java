@@ -1,7 +1,7 @@
 package io.sunlog.cli.operations;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.OfflineBackup;

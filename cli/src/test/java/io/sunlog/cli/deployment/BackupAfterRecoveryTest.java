@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.node.Backup;
 import io.sunlog.node.BackupFile;
 import io.sunlog.node.storage.DirectoryInspector;

@@ -15,7 +15,7 @@ import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
-import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.node.Backup;
 import io.sunlog.node.BackupWriter;
 import io.sunlog.node.NodeConfiguration;

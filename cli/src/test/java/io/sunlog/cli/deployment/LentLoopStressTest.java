@@ -10,7 +10,7 @@ import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.SunlogNode;
-import io.sunlog.node.loop.LoopBorrower;
+import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;
@@ -48,7 +48,8 @@ class LentLoopStressTest {
 
   private final FutureTask<Void> borrowing = new FutureTask<>(this::borrowLoops, null);
   private final Thread borrowingThread = new FastThreadLocalThread(borrowing);
-  private final LoopBorrower borrower = new LoopBorrower(() -> LockSupport.unpark(borrowingThread));
+  private final EventLoopMigrator borrower =
+      new EventLoopMigrator(() -> LockSupport.unpark(borrowingThread));
   private final AtomicInteger usedLoanCount = new AtomicInteger();
   private volatile boolean stopped;
 

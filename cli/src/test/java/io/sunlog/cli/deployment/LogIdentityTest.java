@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.node.loop.BackgroundLogger;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,7 +1,4 @@
-/**
- * The only code that uses the state machine and the sessions. It is deterministic, and runs on
- * whichever thread the host provides.
- */
+/** The protocol thread's side of execution: queueing entries, queries and snapshots. */
 @NullMarked
 package io.sunlog.core.execution;
 

@@ -1,10 +1,10 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.log.ChangeResult;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.log.ChangeResult;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.Arrays;
 
 /**

@@ -1,9 +1,9 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.CommandBatchBuilder;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.OutcomeListener;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.OutcomeListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

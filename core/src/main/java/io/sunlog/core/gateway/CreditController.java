@@ -1,7 +1,7 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.sunlog.core.gateway;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.support.Limits;
 import java.util.BitSet;
 
 /**

@@ -1,21 +1,21 @@
 package io.sunlog.core.gateway;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.leader.ProposalQueue;
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.GrantTable;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.consensus.leader.ProposalQueue;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.GrantTable;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.PendingResults;
+import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.model.request.ResultSink;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.Recovery;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.PendingResults;
-import io.sunlog.core.request.ResultBatch;
-import io.sunlog.core.request.ResultSink;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -1,12 +1,12 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.control.ScopeMeter;
-import io.sunlog.core.log.BatchOrigin;
-import io.sunlog.core.log.Grant;
-import io.sunlog.core.metrics.LoadMeter;
-import io.sunlog.core.support.ByteCounter;
-import io.sunlog.core.version.VersionGate;
+import io.sunlog.core.admin.ScopeMeter;
+import io.sunlog.core.admin.VersionGate;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.model.support.ByteCounter;
+import io.sunlog.core.state.context.LoadMeter;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

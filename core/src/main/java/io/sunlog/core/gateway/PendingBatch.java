@@ -1,10 +1,10 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.PendingResults;
-import io.sunlog.core.request.ResultBatch;
-import io.sunlog.core.request.ResultSink;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.PendingResults;
+import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.model.request.ResultSink;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.PendingResults;
-import io.sunlog.core.request.QueryBatch;
-import io.sunlog.core.request.ResultSink;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.PendingResults;
+import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.model.request.ResultSink;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.clock.ReplicaTime;
-import io.sunlog.core.request.OutcomeListener;
-import io.sunlog.core.request.QueryBatch;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.clock.ReplicaTime;
+import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package io.sunlog.core.gateway;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.OutcomeListener;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.statemachine.StateMachine;
 import org.jspecify.annotations.Nullable;
 

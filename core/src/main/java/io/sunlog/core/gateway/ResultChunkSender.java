@@ -1,9 +1,9 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Message.ProxyResults;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.Message.ProxyResults;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

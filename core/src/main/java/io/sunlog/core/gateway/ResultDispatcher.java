@@ -1,9 +1,9 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.OutcomeListener;
-import io.sunlog.core.request.ResultBatch;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.model.support.Limits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;

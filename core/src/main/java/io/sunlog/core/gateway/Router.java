@@ -1,16 +1,16 @@
 package io.sunlog.core.gateway;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.leader.LeaderRole;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.consensus.leader.LeaderRole;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.Observation;
 import java.util.List;
 import java.util.function.IntPredicate;

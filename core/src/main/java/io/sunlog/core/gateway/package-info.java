@@ -1,4 +1,4 @@
-/** A client's point of contact: admitting, forwarding, proxying and resending requests. */
+/** Batching, admitting, routing and resending callers' requests. */
 @NullMarked
 package io.sunlog.core.gateway;
 

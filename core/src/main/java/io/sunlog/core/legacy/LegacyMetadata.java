@@ -1,9 +1,9 @@
 package io.sunlog.core.legacy;
 
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +17,8 @@ public record LegacyMetadata(
     long commitIndex,
     boolean flagged,
     LogPosition rejoin,
-    @Nullable DiskMark startMark,
-    List<DiskMark> peerMarks,
+    @Nullable DurableWatermark startMark,
+    List<DurableWatermark> peerWatermarks,
     boolean copied,
     LogPosition requiredPosition,
     List<LogPosition> termBoundaries,
@@ -33,7 +33,7 @@ public record LegacyMetadata(
 
   /**
    * Decodes the bytes that follow the format version and the replica count. Format 1 ends after
-   * {@code peerMarks}, and format 2 after {@code termBoundaries} or any later field.
+   * {@code peerWatermarks}, and format 2 after {@code termBoundaries} or any later field.
    */
   public static LegacyMetadata decodeFields(ByteBuffer input, int version, int replicaCount) {
     long term = input.getLong();
@@ -58,8 +58,8 @@ public record LegacyMetadata(
         input.hasRemaining() ? readDigests(input) : List.of());
   }
 
-  private static List<DiskMark> readMarks(ByteBuffer input, int replicaCount) {
-    List<DiskMark> marks = new ArrayList<>();
+  private static List<DurableWatermark> readMarks(ByteBuffer input, int replicaCount) {
+    List<DurableWatermark> marks = new ArrayList<>();
     while (marks.size() < replicaCount) {
       marks.add(readMark(input));
     }
@@ -82,8 +82,8 @@ public record LegacyMetadata(
     return digests;
   }
 
-  private static DiskMark readMark(ByteBuffer input) {
-    return new DiskMark(readPosition(input), input.getLong(), input.getLong(), 0);
+  private static DurableWatermark readMark(ByteBuffer input) {
+    return new DurableWatermark(readPosition(input), input.getLong(), input.getLong(), 0);
   }
 
   private static LogPosition readPosition(ByteBuffer input) {

@@ -1,6 +1,6 @@
 package io.sunlog.core.legacy;
 
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-/** Decoders of the formats that only earlier releases wrote. */
+/** Decoders that only the data of earlier releases needs. */
 @NullMarked
 package io.sunlog.core.legacy;
 

@@ -1,13 +1,13 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.apply.ConflictWaits;
-import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.state.LogListener;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.ConflictWaits;
+import io.sunlog.core.execution.machine.SelectedQueries;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.state.durable.LogListener;
+import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.tuning.ReadStrategy;
 
 /**

@@ -1,14 +1,14 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.lease.LeaseHolder;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.QueryBatch;
-import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.consensus.lease.LeaseHolder;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.machine.SelectedQueries;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

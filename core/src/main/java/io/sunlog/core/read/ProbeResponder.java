@@ -1,16 +1,16 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.leader.LeaderRole;
-import io.sunlog.core.leader.ProposalQueue;
-import io.sunlog.core.lease.Leases;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.consensus.leader.LeaderRole;
+import io.sunlog.core.consensus.leader.ProposalQueue;
+import io.sunlog.core.consensus.lease.Leases;
+import io.sunlog.core.consensus.replication.Replicator;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
-import io.sunlog.core.replication.Replicator;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;

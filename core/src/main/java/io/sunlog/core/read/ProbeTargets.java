@@ -1,12 +1,12 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.tuning.ReadStrategy;
 
 /** Chooses whom a gateway's rounds ask first. That decides their latency, and nothing more. */

@@ -1,11 +1,11 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.apply.ConflictWaits;
-import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.metrics.LoadMeter;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.ConflictWaits;
+import io.sunlog.core.execution.machine.SelectedQueries;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.state.context.LoadMeter;
+import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayDeque;
 import java.util.Comparator;

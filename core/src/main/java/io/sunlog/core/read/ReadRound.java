@@ -1,8 +1,8 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.execution.SelectedQueries;
+import io.sunlog.core.execution.machine.SelectedQueries;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,4 +1,4 @@
-/** Linearizable reads: rounds of probes, and the waits that follow them. */
+/** Linearizable reads: rounds of probes, and the waits after them. */
 @NullMarked
 package io.sunlog.core.read;
 

@@ -1,10 +1,10 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
 
 /**
  * This disk's permission to start a new log, in an election by all replicas. It lasts until the

@@ -1,14 +1,14 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -83,7 +83,7 @@ public final class CertainPrefix {
   private boolean isLaterLeaderExcluded() {
     Metadata metadata = local.metadata();
     int reliableCount =
-        (metadata.isFlagged() || metadata.isCopied() ? 0 : 1)
+        (metadata.isRejoinRequired() || metadata.isCopied() ? 0 : 1)
             + peers.countPeers(peers::hasReliableDisk);
     long lastExcludedTerm = log.getLastPosition().term();
     while (hasSoleCandidateSurvived(lastExcludedTerm + 1)) {
@@ -119,9 +119,9 @@ public final class CertainPrefix {
       return 0;
     }
     List<Long> lastIndexes = new ArrayList<>();
-    DiskMark startMark = local.metadata().getStartMark();
+    DurableWatermark startMark = local.metadata().getStartMark();
     lastIndexes.add(
-        local.metadata().isFlagged() && startMark != null
+        local.metadata().isRejoinRequired() && startMark != null
             ? getIndexAtStart(startMark)
             : last.index());
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
@@ -142,7 +142,7 @@ public final class CertainPrefix {
   /**
    * A flagged disk counts with its start mark, because a deposed leader can have filled it since.
    */
-  private long getIndexAtStart(DiskMark startMark) {
+  private long getIndexAtStart(DurableWatermark startMark) {
     LogPosition last = log.getLastPosition();
     return startMark.term() == last.term() ? Math.min(startMark.index(), last.index()) : 0;
   }

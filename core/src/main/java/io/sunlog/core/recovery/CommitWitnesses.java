@@ -1,11 +1,11 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 

@@ -1,12 +1,12 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DiskReport;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.Metadata;
 import java.util.Arrays;
 
 /**

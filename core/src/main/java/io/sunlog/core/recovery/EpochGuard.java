@@ -1,17 +1,17 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.state.ReplicatedLog;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
 import java.util.Arrays;
 import java.util.List;
 

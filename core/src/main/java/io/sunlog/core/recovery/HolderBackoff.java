@@ -1,14 +1,14 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.state.ReplicatedLog;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
 
 /**
  * Keeps a leader that has stepped down before its first commit from campaigning while a restarted

@@ -1,8 +1,8 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.state.TermState;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.TermState;
 import java.util.function.IntPredicate;
 
 /**

@@ -1,12 +1,12 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.state.LogListener;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.LogListener;
+import io.sunlog.core.state.durable.ReplicatedLog;
 
 /**
  * Tracks the suffix of the log that this start has written as a leader. Unlike any other holder,

@@ -1,22 +1,22 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.state.LogListener;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.state.ReplicatedLog;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.DiskReport;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.LogListener;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ public final class Recovery implements LogListener {
   private final DiskVerification verification;
   private final TransferReporter transferReporter;
   private final HolderBackoff holderBackoff;
-  private final WithholdingTimeout withholdingTimeout;
+  private final VoteLeaseTimeout withholdingTimeout;
   private final Bootstrap bootstrap;
   private final EpochGuard epochGuard;
   private final OwnEntries ownEntries;
@@ -49,7 +49,7 @@ public final class Recovery implements LogListener {
   private final ReplicaContext.Stopwatch sinceCommitReachable;
   private LogPosition sampledCommit = LogPosition.ORIGIN;
   private boolean unreachableCommitReported;
-  private DiskMark startMark;
+  private DurableWatermark startMark;
   private @Nullable LogPosition rejoinEntry;
   private @Nullable RollbackRepair repair;
   private boolean promotionStarted;
@@ -69,7 +69,7 @@ public final class Recovery implements LogListener {
     verification = new DiskVerification(context, local, recovered.watermarkValid());
     transferReporter = new TransferReporter(context, local);
     holderBackoff = new HolderBackoff(context, local);
-    withholdingTimeout = new WithholdingTimeout(context, local);
+    withholdingTimeout = new VoteLeaseTimeout(context, local);
     bootstrap = new Bootstrap(context, local, recovered.bootstrapPermitted());
     epochGuard = new EpochGuard(context, local, recovered);
     ownEntries = new OwnEntries(context, local.log());
@@ -88,12 +88,12 @@ public final class Recovery implements LogListener {
       RollbackRepair possibleRepair = RollbackRepair.createIfPossible(context, local, recovered);
       flagDisk(damage);
       repair = possibleRepair;
-    } else if (metadata.isFlagged() && local.terms().getTerm() == 0) {
+    } else if (metadata.isRejoinRequired() && local.terms().getTerm() == 0) {
       context.reportEvent(
           ProtocolEvent.EMPTY_DISK_FLAGGED,
           "the data directory is new"
               + (bootstrap.isPermitted() ? "" : ", and has no permission to bootstrap a cluster"));
-    } else if (metadata.isFlagged()) {
+    } else if (metadata.isRejoinRequired()) {
       flagDisk("the data directory has not rejoined since it was flagged");
     } else if (copyEvidence != null || metadata.isCopied()) {
       metadata.recordCopy();
@@ -193,7 +193,7 @@ public final class Recovery implements LogListener {
     if (voter) {
       return VoterState.VOTER;
     }
-    if (metadata.isFlagged()) {
+    if (metadata.isRejoinRequired()) {
       return VoterState.REJOIN_REQUIRED;
     }
     return sinceStart.hasElapsed(DiskVerification.ALL_PEERS_TIMEOUT_NANOS) && !promotionStarted
@@ -202,7 +202,7 @@ public final class Recovery implements LogListener {
   }
 
   /** Returns the mark to tell peers. */
-  public DiskMark getMark() {
+  public DurableWatermark getMark() {
     return voter ? local.disk().getDurableMark() : startMark;
   }
 
@@ -220,7 +220,7 @@ public final class Recovery implements LogListener {
   public void observeRecoveryVote(LogPosition candidatePosition) {
     if (metadata.getWitnessedCommit().isAfter(candidatePosition)
         && !areTooManyFlagged()
-        && !metadata.isFlagged()) {
+        && !metadata.isRejoinRequired()) {
       flagDisk("it has voted for a recovery that gives up a committed entry");
     }
   }
@@ -228,7 +228,7 @@ public final class Recovery implements LogListener {
   /** Returns the set of the flagged replicas among this one and its connected peers. */
   public int findFlaggedReplicas() {
     PeerTable peers = local.peers();
-    return (metadata.isFlagged() ? ReplicaSets.of(context.getSelf()) : ReplicaSets.EMPTY)
+    return (metadata.isRejoinRequired() ? ReplicaSets.of(context.getSelf()) : ReplicaSets.EMPTY)
         | peers.findPeers(
             peer ->
                 peers.isConnected(
@@ -257,7 +257,7 @@ public final class Recovery implements LogListener {
     if (repair != null) {
       repair.recordReport(peer, report);
     }
-    if (metadata.isFlagged() || rejoinPending) {
+    if (metadata.isRejoinRequired() || rejoinPending) {
       return;
     }
     if (laterMark) {
@@ -401,7 +401,7 @@ public final class Recovery implements LogListener {
       // The lost disk may have voted in the rejoin entry's term.
       lastUnvotableTerm = Math.max(lastUnvotableTerm, rejoinEntry.term());
       startPromotion(ProtocolEvent.REJOINED, "at index " + rejoinEntry.index());
-    } else if (!metadata.isFlagged() && verification.isSufficient()) {
+    } else if (!metadata.isRejoinRequired() && verification.isSufficient()) {
       startPromotion(
           ProtocolEvent.DISK_VOUCHED_FOR, "by " + verification.countRepliedPeers() + " peers");
     }

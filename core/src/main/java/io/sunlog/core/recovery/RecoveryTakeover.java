@@ -1,17 +1,17 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.IndexRanges;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.snapshot.Snapshotter;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.state.ReplicatedLog;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.Snapshotter;
+import io.sunlog.core.model.log.IndexRanges;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -115,7 +115,7 @@ public final class RecoveryTakeover {
   /** A replica that is flagged in this epoch cannot rejoin by an entry of an earlier one. */
   private int countReplicas(boolean flagged) {
     PeerTable peers = local.peers();
-    return (local.metadata().isFlagged() == flagged ? 1 : 0)
+    return (local.metadata().isRejoinRequired() == flagged ? 1 : 0)
         + peers.countConnectedPeers(
             heartbeat ->
                 heartbeat.epoch().term() == term

@@ -1,17 +1,17 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.PeerEvidence;
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
-import io.sunlog.core.state.LogListener;
-import io.sunlog.core.state.ReplicatedLog;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.PeerEvidence;
+import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.LogListener;
+import io.sunlog.core.state.durable.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -88,7 +88,7 @@ public final class RevertDetector implements LogListener {
   private final LocalState local;
   private final ReplicatedLog log;
   private final Recovery recovery;
-  private final PeerMarks peerMarks;
+  private final PeerWatermarks peerWatermarks;
   private final LeaderContinuity continuity;
   private final Peer[] peers;
 
@@ -101,11 +101,11 @@ public final class RevertDetector implements LogListener {
   private boolean connectedSinceTakeover;
 
   public RevertDetector(
-      ReplicaContext context, LocalState local, Recovery recovery, PeerMarks peerMarks) {
+      ReplicaContext context, LocalState local, Recovery recovery, PeerWatermarks peerWatermarks) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
-    this.peerMarks = peerMarks;
+    this.peerWatermarks = peerWatermarks;
     log = local.log();
     continuity = new LeaderContinuity(context, local.terms());
     peers = new Peer[context.getReplicaCount()];
@@ -322,7 +322,7 @@ public final class RevertDetector implements LogListener {
     PeerStart start = findPresentStart(peer);
     return new PeerEvidence(
         bootId,
-        peerMarks.getLatestMark(peer, bootId),
+        peerWatermarks.getLatestMark(peer, bootId),
         start == null ? List.of() : start.answeredHeartbeats.listBounds(),
         digests);
   }

@@ -1,16 +1,16 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.disk.LostState;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.disk.LostState;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DiskReport;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.tuning.Observation;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ final class RollbackRepair {
   }
 
   private static boolean isReliable(Metadata metadata) {
-    return !metadata.isFlagged() && !metadata.isCopied();
+    return !metadata.isRejoinRequired() && !metadata.isCopied();
   }
 
   /** Returns false if a rejoin or an election by all replicas lies between the two states. */
@@ -88,20 +88,20 @@ final class RollbackRepair {
   }
 
   /** Restores the lost metadata, and returns the mark with which the peers verify the disk. */
-  DiskMark restoreMetadata() {
+  DurableWatermark restoreMetadata() {
     Metadata metadata = local.metadata();
     local.terms().observeTerm(lostMetadata.getTerm());
     metadata.raiseRequiredPosition(lostMetadata.getRequiredPosition());
     metadata.raiseWitnessedCommit(lostMetadata.getWitnessedCommit());
     metadata.raiseDiskCounter(lostMetadata.getDiskCounter());
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
-      metadata.raisePeerMark(peer, lostMetadata.getPeerMark(peer));
+      metadata.raisePeerWatermark(peer, lostMetadata.getPeerWatermark(peer));
     }
     metadata.recordRejoin(getLostMark().rejoin());
     return getLostMark();
   }
 
-  private DiskMark getLostMark() {
+  private DurableWatermark getLostMark() {
     return Objects.requireNonNullElse(
         lostMetadata.getStartMark(), lostMetadata.getMark(lostPosition));
   }

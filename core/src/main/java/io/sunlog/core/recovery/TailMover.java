@@ -1,8 +1,8 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.WallClockOffset;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.WallClockOffset;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.peer.PeerTable;
 
 /**
  * Measures for how long this replica could hear its peers since the clock's creation. That is the

@@ -1,4 +1,4 @@
-/** How a starting replica becomes a voter, and the way back from too many lost disks. */
+/** Whether a disk belongs to this log and is current, and the recovery from lost disks. */
 @NullMarked
 package io.sunlog.core.recovery;
 

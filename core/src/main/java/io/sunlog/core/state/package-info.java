@@ -1,4 +1,4 @@
-/** A replica's log and term, and the writes that make them durable. */
+/** The state that the components share, and the status that the host reads. */
 @NullMarked
 package io.sunlog.core.state;
 

@@ -1,7 +1,7 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.support.Timeouts;
-import io.sunlog.core.support.WindowedMinimum;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.model.support.WindowedMinimum;
 import java.util.Arrays;
 
 /** Detects a standing queue on a transfer's path from the response times of its requests. */

@@ -1,8 +1,8 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

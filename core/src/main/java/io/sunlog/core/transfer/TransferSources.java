@@ -1,8 +1,8 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.host.LocalState;
-import io.sunlog.core.peer.PeerTable;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.peer.PeerTable;
 import java.util.function.IntPredicate;
 
 /** Selects the peer that serves a background transfer. */

@@ -1,7 +1,7 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
 
 /** Decides when a background transfer repeats its requests, and when it replaces its source. */
 public final class TransferTimer {

@@ -1,4 +1,4 @@
-/** What all background transfers share: the choice of a source, and the rate controller. */
+/** Background transfers of snapshots, committed entries and the change feed. */
 @NullMarked
 package io.sunlog.core.transfer;
 

@@ -1,6 +1,6 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.support.Wire;
+import io.sunlog.core.model.support.Wire;
 
 /**
  * What one gateway has measured. The counters and sums run from the start of its process.

@@ -1,9 +1,7 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.log.Grant;
-
 /**
  * Asks for a regional lease on {@code scopes}. The leader leaves out the scopes that are granted
- * already, and ignores a request for an unhealthy holder or beyond the limits of {@link Grant}.
+ * already, and ignores a request for an unhealthy holder or beyond the limits of {@code Grant}.
  */
 public record GrantRequest(int holder, long[] scopes) {}

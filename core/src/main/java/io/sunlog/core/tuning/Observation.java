@@ -1,6 +1,6 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.support.Timeouts;
-import io.sunlog.core.support.Wire;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.model.support.Wire;
 
 /**
  * The requests that arrived at one gateway since its last report. The arrays are parallel, and omit

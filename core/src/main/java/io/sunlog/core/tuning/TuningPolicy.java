@@ -1,7 +1,7 @@
 package io.sunlog.core.tuning;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

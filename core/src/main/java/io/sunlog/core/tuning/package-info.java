@@ -1,4 +1,4 @@
-/** The boundary between the protocol and the controller. */
+/** The operator's policy, and the interface of the controller. Embedding programs import it. */
 @NullMarked
 package io.sunlog.core.tuning;
 

@@ -2,13 +2,13 @@ package io.sunlog.core.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.ApplierFixture;
-import io.sunlog.core.apply.EchoStateMachine;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.control.ScopeMeter;
-import io.sunlog.core.metrics.LoadMeter;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.admin.ScopeMeter;
+import io.sunlog.core.execution.ApplierFixture;
+import io.sunlog.core.execution.EchoStateMachine;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.state.context.LoadMeter;
+import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

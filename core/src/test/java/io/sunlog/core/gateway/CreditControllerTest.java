@@ -2,9 +2,9 @@ package io.sunlog.core.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Timeouts;
 import org.junit.jupiter.api.Test;
 
 class CreditControllerTest {

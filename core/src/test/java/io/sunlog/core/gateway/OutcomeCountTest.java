@@ -2,8 +2,8 @@ package io.sunlog.core.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
 import org.junit.jupiter.api.Test;
 

@@ -2,10 +2,10 @@ package io.sunlog.core.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.BatchOrigin;
-import io.sunlog.core.log.CommandBatchBuilder;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.ResultSink;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.ResultSink;
 import org.junit.jupiter.api.Test;
 
 /** Two batches were resent together at time 100. */

@@ -3,10 +3,10 @@ package io.sunlog.core.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.OutcomeListener;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.lang.ref.WeakReference;
 import java.util.List;

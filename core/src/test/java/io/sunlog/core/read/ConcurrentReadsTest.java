@@ -2,7 +2,7 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.execution.BatchExecutor;
+import io.sunlog.core.execution.machine.BatchExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,16 +2,16 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.Applier;
-import io.sunlog.core.apply.ApplierFixture;
-import io.sunlog.core.apply.EchoStateMachine;
-import io.sunlog.core.apply.ManualExecutor;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.QueryBatch;
-import io.sunlog.core.request.ResultSink;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.ApplierFixture;
+import io.sunlog.core.execution.EchoStateMachine;
+import io.sunlog.core.execution.ManualExecutor;
+import io.sunlog.core.execution.machine.SelectedQueries;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.model.request.ResultSink;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.statemachine.PendingCommands;
 import org.junit.jupiter.api.Test;
 

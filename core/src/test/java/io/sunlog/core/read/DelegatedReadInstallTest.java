@@ -2,7 +2,7 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.ManualExecutor;
+import io.sunlog.core.execution.ManualExecutor;
 import io.sunlog.core.read.ReadFixture.Answer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.execution.BatchExecutor;
-import io.sunlog.core.execution.SelectedQueries;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.QueryBatch;
-import io.sunlog.core.request.ResultBatch;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.execution.machine.SelectedQueries;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayList;
 import java.util.List;

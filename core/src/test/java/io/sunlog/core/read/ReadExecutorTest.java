@@ -3,7 +3,7 @@ package io.sunlog.core.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sunlog.core.apply.ManualExecutor;
+import io.sunlog.core.execution.ManualExecutor;
 import io.sunlog.core.read.ReadFixture.Answer;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
 import org.junit.jupiter.api.Test;
 
 class ReadRoundTest {

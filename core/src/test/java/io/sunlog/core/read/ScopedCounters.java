@@ -1,6 +1,6 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.apply.EchoStateMachine;
+import io.sunlog.core.execution.EchoStateMachine;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 

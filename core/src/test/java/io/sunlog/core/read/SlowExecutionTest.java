@@ -2,12 +2,12 @@ package io.sunlog.core.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.ApplierFixture;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.execution.BatchExecutor;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.execution.ApplierFixture;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadFixture.Answer;
-import io.sunlog.core.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;

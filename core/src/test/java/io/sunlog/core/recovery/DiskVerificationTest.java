@@ -2,14 +2,14 @@ package io.sunlog.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.ApplierFixture;
-import io.sunlog.core.apply.EchoStateMachine;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.execution.BatchExecutor;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.execution.ApplierFixture;
+import io.sunlog.core.execution.EchoStateMachine;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

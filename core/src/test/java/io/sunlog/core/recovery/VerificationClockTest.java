@@ -2,10 +2,10 @@ package io.sunlog.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.apply.ApplierFixture;
-import io.sunlog.core.apply.EchoStateMachine;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.context.ReplicaContext;
+import io.sunlog.core.execution.ApplierFixture;
+import io.sunlog.core.execution.EchoStateMachine;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.state.context.ReplicaContext;
 import org.junit.jupiter.api.Test;
 
 final class VerificationClockTest {

@@ -1,17 +1,17 @@
 package io.sunlog.core.transfer;
 
-import static io.sunlog.core.support.Timeouts.MILLISECOND;
+import static io.sunlog.core.model.support.Timeouts.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.context.Effects;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.context.ReplicaContext;
-import io.sunlog.core.context.ReplicaOptions;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.context.Effects;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.sunlog.core.tuning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.quorum.Membership.Member;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership.Member;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,11 +1,11 @@
 package io.sunlog.node.codec;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

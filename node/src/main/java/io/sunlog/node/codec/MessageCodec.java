@@ -1,13 +1,13 @@
 package io.sunlog.node.codec;
 
 import io.netty.buffer.ByteBuf;
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.OperatorCodec;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.OperatorCodec;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import java.util.List;
 
 /** Encodes and decodes the messages of one cluster. It is stateless and thread-safe. */

@@ -2,14 +2,14 @@ package io.sunlog.node.codec;
 
 import static io.sunlog.node.codec.WireReader.checkRange;
 
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.Grant;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.sunlog.node.codec;
 
 import static io.sunlog.node.codec.WireReader.checkRange;
 
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Wire;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Wire;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

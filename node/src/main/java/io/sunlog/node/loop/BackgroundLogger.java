@@ -1,6 +1,6 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.state.context.ProtocolEvent;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;

@@ -1,12 +1,12 @@
 package io.sunlog.node.loop;
 
 import io.sunlog.core.Replica;
-import io.sunlog.core.clock.ClockReading;
 import io.sunlog.core.gateway.ChannelHost;
 import io.sunlog.core.gateway.PendingBatch;
 import io.sunlog.core.gateway.RequestChannel;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

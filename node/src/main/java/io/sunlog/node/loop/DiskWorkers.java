@@ -1,9 +1,9 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.IdleLogTime;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.request.OutcomeListener;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
+import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -60,7 +60,7 @@ final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
   @Override
   public boolean shouldYield() {
     return System.nanoTime() - deliveryStartNanos > MAX_DELIVERY_NANOS
-        || (eventLoop instanceof LendableLoop loop && loop.isTurnOver());
+        || (eventLoop instanceof MigratableEventLoop loop && loop.isTurnOver());
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.execution.BatchExecutor;
+import io.sunlog.core.execution.machine.BatchExecutor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

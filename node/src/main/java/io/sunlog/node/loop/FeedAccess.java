@@ -1,8 +1,8 @@
 package io.sunlog.node.loop;
 
 import io.sunlog.core.Replica;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.node.storage.Storage;
 import java.util.List;
 import java.util.Queue;

@@ -1,6 +1,6 @@
 package io.sunlog.node.loop;
 
-import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.model.clock.ClockReading;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;

@@ -1,27 +1,27 @@
 package io.sunlog.node.loop;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.netty.channel.ManualIoEventLoop;
 import io.sunlog.core.Replica;
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.clock.ReplicaTime;
-import io.sunlog.core.context.Effects;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.execution.BatchExecutor;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.IdleLogTime;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.clock.ReplicaTime;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.Effects;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.transport.Sockets;
 import io.sunlog.node.transport.Transport;
@@ -85,7 +85,7 @@ public final class ProtocolLoop {
   private final AtomicBoolean callbackFailureLogged = new AtomicBoolean();
   private final ExecutionThread executionThread;
   private final ManualIoEventLoop eventLoop;
-  private final LoopBorrower borrower;
+  private final EventLoopMigrator borrower;
   private final ThreadLoadMeter loadMeter = new ThreadLoadMeter();
   private final Transport transport;
   private final Replica replica;
@@ -129,7 +129,7 @@ public final class ProtocolLoop {
                 && !borrower.hasQueuedTasks();
           }
         };
-    this.borrower = new LoopBorrower(eventLoop::wakeup);
+    this.borrower = new EventLoopMigrator(eventLoop::wakeup);
     this.executionThread =
         new ExecutionThread(
             limits.busyExecutionPercent(), this::requestFlush, borrower::getTurnNanos);
@@ -201,7 +201,7 @@ public final class ProtocolLoop {
     return loadIntervalNanos;
   }
 
-  public LoopBorrower getBorrower() {
+  public EventLoopMigrator getBorrower() {
     return borrower;
   }
 

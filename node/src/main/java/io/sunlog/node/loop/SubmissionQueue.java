@@ -1,8 +1,8 @@
 package io.sunlog.node.loop;
 
 import io.sunlog.core.gateway.PendingBatch;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;

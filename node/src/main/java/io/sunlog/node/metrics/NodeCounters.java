@@ -1,7 +1,7 @@
 package io.sunlog.node.metrics;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.state.context.ProtocolEvent;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -1,7 +1,7 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.IndexSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

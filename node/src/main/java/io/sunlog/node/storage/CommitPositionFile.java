@@ -1,7 +1,7 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.IdleLogTime;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

@@ -1,10 +1,10 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;

@@ -1,15 +1,15 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.state.durable.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -114,7 +114,7 @@ public final class DirectoryInspector implements Closeable {
     Metadata metadata = storedMetadata == null ? null : Metadata.decodeMetadata(storedMetadata);
     if (names.contains(FileKind.LOST_ENTRIES.getName())
         && !names.contains(FileKind.DAMAGE.getName())
-        && (metadata == null || metadata.isFlagged())) {
+        && (metadata == null || metadata.isRejoinRequired())) {
       damage.add(
           fileSystem.getPath("")
               + " lost entries to damage that an earlier start found, and has not rejoined since");

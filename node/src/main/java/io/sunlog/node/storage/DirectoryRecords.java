@@ -2,7 +2,7 @@ package io.sunlog.node.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

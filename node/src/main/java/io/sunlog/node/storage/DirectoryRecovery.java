@@ -1,10 +1,10 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

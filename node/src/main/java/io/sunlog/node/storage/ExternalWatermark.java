@@ -1,12 +1,12 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.sunlog.core.disk.LostState;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.model.disk.LostState;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.state.durable.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,7 +80,7 @@ final class ExternalWatermark implements Closeable {
     Metadata metadata =
         Metadata.decodeMetadata(
             new PeriodicMetadataFile(dataDirectory).readMetadata(storedMetadata));
-    if (metadata.isFlagged()) {
+    if (metadata.isRejoinRequired()) {
       return Verdict.UNKNOWN;
     }
     String name = computeName(metadata);
@@ -151,7 +151,7 @@ final class ExternalWatermark implements Closeable {
   /** Opens the file at the promotion to voter, and creates it again if something has deleted it. */
   private void selectFile(FileSystem directory, Metadata metadata, LogWriter log)
       throws IOException {
-    if (file == null && (metadata.isFlagged() || metadata.getStartMark() != null)) {
+    if (file == null && (metadata.isRejoinRequired() || metadata.getStartMark() != null)) {
       return;
     }
     String name = computeName(metadata);

@@ -1,13 +1,13 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

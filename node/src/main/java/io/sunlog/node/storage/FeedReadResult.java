@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.model.log.AppliedEntry;
 import java.util.List;
 
 /** The answer to a read of the change feed. */

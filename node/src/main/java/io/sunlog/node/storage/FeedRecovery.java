@@ -1,7 +1,7 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

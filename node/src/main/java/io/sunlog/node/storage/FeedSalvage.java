@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.model.log.IndexSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

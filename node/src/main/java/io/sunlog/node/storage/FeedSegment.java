@@ -2,9 +2,9 @@ package io.sunlog.node.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

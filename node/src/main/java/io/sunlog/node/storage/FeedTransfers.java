@@ -1,15 +1,15 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedExtent;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedExtent;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.message.Message;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.support.Versions;
+import io.sunlog.core.model.support.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

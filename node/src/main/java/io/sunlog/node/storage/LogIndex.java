@@ -1,9 +1,9 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.LogEntry;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

@@ -1,10 +1,10 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

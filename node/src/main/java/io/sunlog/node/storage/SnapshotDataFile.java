@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.LogPosition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

@@ -2,8 +2,8 @@ package io.sunlog.node.storage;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.node.codec.MalformedMessageException;
 import io.sunlog.node.codec.WireReader;
 import io.sunlog.node.codec.WireWriter;

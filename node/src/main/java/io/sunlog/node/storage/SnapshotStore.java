@@ -1,11 +1,11 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.disk.UnsupportedVersionException;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.disk.UnsupportedVersionException;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.node.storage.SnapshotDataFile.CorruptionException;
 import io.sunlog.statemachine.Snapshot;
 import java.io.Closeable;

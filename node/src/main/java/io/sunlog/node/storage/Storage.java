@@ -1,18 +1,18 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.core.support.Invariants.checkInvariant;
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.IdleLogTime;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.state.durable.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

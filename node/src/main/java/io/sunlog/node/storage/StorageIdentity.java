@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
 
 /** The owner of a data directory. Storage refuses a directory that has another owner. */
 public record StorageIdentity(String clusterId, String replicaId, LogId logId) {

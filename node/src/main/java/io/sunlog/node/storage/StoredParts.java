@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.SnapshotManifest.Extent;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataOutputStream;

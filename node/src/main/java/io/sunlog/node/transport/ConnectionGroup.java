@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.sunlog.core.message.Lane;
+import io.sunlog.core.model.message.Lane;
 import io.sunlog.node.codec.MalformedMessageException;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.sunlog.node.transport;
 
-import io.sunlog.core.support.WindowedMinimum;
+import io.sunlog.core.model.support.WindowedMinimum;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 

@@ -2,10 +2,10 @@ package io.sunlog.node.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.node.codec.MalformedMessageException;
 import java.net.InetSocketAddress;
 import java.time.Duration;

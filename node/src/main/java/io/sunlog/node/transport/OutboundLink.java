@@ -1,8 +1,8 @@
 package io.sunlog.node.transport;
 
 import io.netty.buffer.ByteBuf;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.LinkEvent;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.LinkEvent;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.sunlog.node.transport;
 
 import io.netty.channel.EventLoop;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsContexts;

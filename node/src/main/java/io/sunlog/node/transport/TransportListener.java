@@ -1,7 +1,7 @@
 package io.sunlog.node.transport;
 
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
 
 /** Receives a transport's input, on the event loop's thread. No method may block or throw. */
 public interface TransportListener {

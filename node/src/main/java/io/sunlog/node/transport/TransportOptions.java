@@ -1,7 +1,7 @@
 package io.sunlog.node.transport;
 
-import io.sunlog.core.context.ReplicaOptions;
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.node.tls.ReplicaTls;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -1,40 +1,40 @@
 package io.sunlog.node.codec;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.BatchOrigin;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.CommandBatchBuilder;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.FeedExtent;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.IntentId;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.log.WriteId;
-import io.sunlog.core.message.Candidacy;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.message.Election;
-import io.sunlog.core.message.ElectionState;
-import io.sunlog.core.message.FastBallot;
-import io.sunlog.core.message.LeaderLoss;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.MonitoringReport;
-import io.sunlog.core.message.PeerEvidence;
-import io.sunlog.core.message.Proposal;
-import io.sunlog.core.message.VersionReport;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.RecoveryToken;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedExtent;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.log.WriteId;
+import io.sunlog.core.model.message.Candidacy;
+import io.sunlog.core.model.message.DiskReport;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Election;
+import io.sunlog.core.model.message.ElectionState;
+import io.sunlog.core.model.message.FastBallot;
+import io.sunlog.core.model.message.LeaderLoss;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.PeerEvidence;
+import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.RecoveryToken;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
@@ -445,8 +445,8 @@ public final class MessageGenerator {
     return new SnapshotDescriptor(nextPosition(), nextCount());
   }
 
-  private DiskMark nextMark() {
-    return new DiskMark(nextPosition(), nextCount(), nextCount(), nextCount());
+  private DurableWatermark nextMark() {
+    return new DurableWatermark(nextPosition(), nextCount(), nextCount(), nextCount());
   }
 
   private LogPosition nextPosition() {

@@ -2,7 +2,7 @@ package io.sunlog.node.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.clock.ClockReading;
+import io.sunlog.core.model.clock.ClockReading;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package io.sunlog.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

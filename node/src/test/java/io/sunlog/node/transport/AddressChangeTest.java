@@ -2,9 +2,9 @@ package io.sunlog.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.node.transport.TransportFixture.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;

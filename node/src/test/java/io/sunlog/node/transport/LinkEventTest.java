@@ -2,10 +2,10 @@ package io.sunlog.node.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.node.transport.TransportFixture.Endpoint;
 import io.sunlog.node.transport.TransportFixture.ObservedLinkEvent;
 import io.sunlog.node.transport.TransportFixture.RawSocket;

@@ -9,17 +9,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
-import io.sunlog.core.context.ReplicaOptions;
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.transport.TransportFixture.Delivery;
@@ -44,7 +44,8 @@ final class TransportTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final int C = 2;
-  private static final Message CONTROL_MESSAGE = new Message.VoteReply(1, true, 2, DiskMark.NONE);
+  private static final Message CONTROL_MESSAGE =
+      new Message.VoteReply(1, true, 2, DurableWatermark.NONE);
   private static final Message DATA_MESSAGE = createDataMessage(0);
   private static final Message BULK_MESSAGE =
       new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0, 1);

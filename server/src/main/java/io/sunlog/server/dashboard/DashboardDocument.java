@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.server.http.HttpResource;

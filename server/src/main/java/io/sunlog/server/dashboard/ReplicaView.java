@@ -1,8 +1,8 @@
 package io.sunlog.server.dashboard;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.server.monitoring.ReplicaState;
 import io.sunlog.server.translation.Responses;

@@ -1,7 +1,7 @@
 package io.sunlog.server.monitoring;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.ReplicaStatus;
 import java.util.List;
 
 /**

@@ -7,9 +7,9 @@ import static io.sunlog.server.monitoring.ReplicaState.NO_LEADER;
 import static io.sunlog.server.monitoring.ReplicaState.NO_LINK;
 import static io.sunlog.server.monitoring.ReplicaState.UNREACHABLE;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.server.monitoring.Diagnosis.State;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.sunlog.server.monitoring;
 
-import io.sunlog.core.message.LeaderLoss;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.LeaderLoss;
+import io.sunlog.core.model.quorum.Membership;
 
 /** The wording of an election's cause, for the status and the dashboard. */
 final class ElectionText {

@@ -1,8 +1,8 @@
 package io.sunlog.server.monitoring;
 
 import io.sunlog.controller.Explanation;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.node.SunlogNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.sunlog.server.monitoring;
 
 import io.sunlog.api.v1.FeedStatus;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.storage.FeedUsage;

@@ -1,9 +1,9 @@
 package io.sunlog.server.monitoring;
 
-import io.sunlog.core.host.Drain;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.Drain;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.ProtocolClock;
 import java.time.Duration;

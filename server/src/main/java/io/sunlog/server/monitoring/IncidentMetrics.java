@@ -2,8 +2,8 @@ package io.sunlog.server.monitoring;
 
 import static io.sunlog.server.translation.Responses.formatName;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Election;
+import io.sunlog.core.model.message.Election;
+import io.sunlog.core.state.ReplicaStatus;
 
 /** The metrics of a replica's {@link Diagnosis}, its own lag and the last election. */
 final class IncidentMetrics {

@@ -10,7 +10,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.sunlog.core.metrics.LatencyHistogram;
+import io.sunlog.core.state.context.LatencyHistogram;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -10,7 +10,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sunlog.controller.Explanation;
-import io.sunlog.core.host.ReplicaStatus;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import java.io.ByteArrayOutputStream;

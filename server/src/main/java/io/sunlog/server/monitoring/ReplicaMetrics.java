@@ -2,13 +2,13 @@ package io.sunlog.server.monitoring;
 
 import static io.sunlog.server.translation.Responses.formatName;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VersionReport;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.NodeConfiguration;

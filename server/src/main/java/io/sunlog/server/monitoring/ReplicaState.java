@@ -1,9 +1,9 @@
 package io.sunlog.server.monitoring;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.Observation;
 import java.util.Objects;
 

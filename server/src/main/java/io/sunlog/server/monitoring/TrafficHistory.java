@@ -1,9 +1,9 @@
 package io.sunlog.server.monitoring;
 
 import io.sunlog.api.v1.RequestRates;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.loop.ProtocolClock;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.sunlog.server.monitoring;
 
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.server.translation.Responses;

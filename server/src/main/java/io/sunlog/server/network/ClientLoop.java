@@ -3,9 +3,9 @@ package io.sunlog.server.network;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.sunlog.node.loop.LendableLoop;
-import io.sunlog.node.loop.LoopBorrower;
-import io.sunlog.node.loop.LoopLoan;
+import io.sunlog.node.loop.EventLoopMigration;
+import io.sunlog.node.loop.EventLoopMigrator;
+import io.sunlog.node.loop.MigratableEventLoop;
 import io.sunlog.node.loop.ThreadLoadMeter;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Tasks, which write the replies, run without a delay. A loop that polls needs no thread that waits
  * for its sockets, so it lends itself to the protocol thread if that has the capacity.
  */
-final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
+final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEventLoop {
   /** A lent loop without a request for this long waits for its sockets again. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofMillis(30).toNanos();
 
@@ -29,7 +29,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
 
   private final PollPacer pacer;
   private final PollPacer.LoopCounter counter;
-  private final LoopBorrower borrower;
+  private final EventLoopMigrator borrower;
   private final ThreadLoadMeter loadMeter = new ThreadLoadMeter();
 
   /** The borrower's thread, during its turns. */
@@ -46,7 +46,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
       Executor executor,
       IoHandlerFactory handlers,
       PollPacer pacer,
-      LoopBorrower borrower,
+      EventLoopMigrator borrower,
       ClientMemory memory) {
     super(
         parent,
@@ -76,7 +76,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
   @Override
   public boolean isTurnOver() {
     return borrowingThread != null
-        && System.nanoTime() - turnStartNanos > LoopBorrower.MAX_TURN_NANOS;
+        && System.nanoTime() - turnStartNanos > EventLoopMigrator.MAX_TURN_NANOS;
   }
 
   @Override
@@ -177,7 +177,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements LendableLoop {
         || !borrower.hasCapacity(loadMeter.getLoadPercent())) {
       return false;
     }
-    LoopLoan loan = new LoopLoan(this);
+    EventLoopMigration loan = new EventLoopMigration(this);
     // Each thread checks for tasks after the redirection to it, so no wake-up is lost.
     getHandler().redirectWakeUps(borrower::announceTask);
     boolean accepted = borrower.offerLoan(loan, loadMeter.getLoadPercent());

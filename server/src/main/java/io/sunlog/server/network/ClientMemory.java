@@ -1,7 +1,7 @@
 package io.sunlog.server.network;
 
 import io.netty.util.internal.PlatformDependent;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.support.Limits;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

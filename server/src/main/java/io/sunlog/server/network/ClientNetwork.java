@@ -12,7 +12,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import io.sunlog.node.loop.LoopBorrower;
+import io.sunlog.node.loop.EventLoopMigrator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -31,7 +31,7 @@ public final class ClientNetwork implements AutoCloseable {
   private final ConnectionLimiter limiter;
 
   public ClientNetwork(
-      int maxConnections, LoopBorrower borrower, LongSupplier clusterIntervalNanos) {
+      int maxConnections, EventLoopMigrator borrower, LongSupplier clusterIntervalNanos) {
     this(
         maxConnections,
         new ClientMemory(Runtime.getRuntime().maxMemory(), System::nanoTime),
@@ -42,7 +42,7 @@ public final class ClientNetwork implements AutoCloseable {
   public ClientNetwork(
       int maxConnections,
       ClientMemory memory,
-      LoopBorrower borrower,
+      EventLoopMigrator borrower,
       LongSupplier clusterIntervalNanos) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int threadCount =

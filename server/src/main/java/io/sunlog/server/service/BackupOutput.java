@@ -2,8 +2,8 @@ package io.sunlog.server.service;
 
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.BackupChunk;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package io.sunlog.server.service;
 
-import io.sunlog.core.host.ReplicaStatus.PeerStatus;
-import io.sunlog.core.support.Timeouts;
-import io.sunlog.core.support.WindowedMinimum;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.model.support.WindowedMinimum;
+import io.sunlog.core.state.ReplicaStatus.PeerStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.sunlog.server.service;
 import io.sunlog.api.v1.BackupChunk;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.OnlineBackup;
 import io.sunlog.node.SunlogNode;

@@ -5,7 +5,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.FeedTranslator;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package io.sunlog.server.service;
 
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.request.RequestSubmitter;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.request.RequestSubmitter;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.monitoring.FeedMonitor;

@@ -1,7 +1,7 @@
 package io.sunlog.server.service;
 
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.translation.Responses;
 

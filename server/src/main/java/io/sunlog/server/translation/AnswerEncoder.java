@@ -2,7 +2,7 @@ package io.sunlog.server.translation;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;

@@ -1,6 +1,6 @@
 package io.sunlog.server.translation;
 
-import io.sunlog.core.log.ClientId;
+import io.sunlog.core.model.log.ClientId;
 import io.sunlog.inventory.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

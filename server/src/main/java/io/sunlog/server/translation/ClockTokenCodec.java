@@ -1,8 +1,8 @@
 package io.sunlog.server.translation;
 
 import io.sunlog.api.ClockFields;
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.clock.ClockToken;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.clock.ClockToken;
 import io.sunlog.inventory.Limits;
 import java.nio.ByteBuffer;
 import java.util.Base64;

@@ -18,12 +18,12 @@ import io.sunlog.api.v1.RejoinEntry;
 import io.sunlog.api.v1.RevokeEntry;
 import io.sunlog.api.v1.SkippedWriteEntry;
 import io.sunlog.api.v1.WriteEntry;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ChangeResult;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ChangeResult;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
@@ -73,7 +73,7 @@ public final class FeedTranslator {
 
   /** Returns the encoding of {@link #translateEntry}, which it does not build for a write. */
   public ByteString encodeEntry(AppliedEntry applied) {
-    io.sunlog.core.log.LogEntry stored = applied.entry();
+    io.sunlog.core.model.log.LogEntry stored = applied.entry();
     if (applied.disposition() != AppliedEntry.Disposition.EXECUTED
         || !(stored.decodePayload() instanceof Payload.ClientCommand client)) {
       return translateEntry(applied).toByteString();
@@ -101,18 +101,18 @@ public final class FeedTranslator {
   }
 
   /** Translates an entry as the log stores it, which is without a result. */
-  public LogEntry translateStoredEntry(io.sunlog.core.log.LogEntry stored) {
+  public LogEntry translateStoredEntry(io.sunlog.core.model.log.LogEntry stored) {
     return translateEntry(stored, null);
   }
 
   private LogEntry translateEntry(
-      io.sunlog.core.log.LogEntry stored, @Nullable AppliedEntry applied) {
+      io.sunlog.core.model.log.LogEntry stored, @Nullable AppliedEntry applied) {
     LogEntry.Builder entry =
         LogEntry.newBuilder()
             .setIndex(stored.getIndex())
             .setTerm(stored.getTerm())
             .setLogTimeMs(stored.getLogTimeMillis());
-    if (stored.getWallTimeMillis() != io.sunlog.core.log.LogEntry.NO_WALL_TIME) {
+    if (stored.getWallTimeMillis() != io.sunlog.core.model.log.LogEntry.NO_WALL_TIME) {
       entry.setWallTimeMs(stored.getWallTimeMillis());
     }
     switch (stored.decodePayload()) {

@@ -2,21 +2,21 @@ package io.sunlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.Drain;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.memory.MemoryUse;
-import io.sunlog.core.message.Candidacy;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.ElectionState;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.MonitoringReport;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.metrics.Measurements;
-import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.memory.MemoryUse;
+import io.sunlog.core.model.message.Candidacy;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.ElectionState;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.state.Drain;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.Measurements;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -89,7 +89,7 @@ class StalledDiskReadinessTest {
             1,
             0,
             VoterState.VOTER,
-            DiskMark.NONE,
+            DurableWatermark.NONE,
             LogPosition.ORIGIN,
             LogPosition.ORIGIN,
             false,

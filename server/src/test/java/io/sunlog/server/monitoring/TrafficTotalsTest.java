@@ -2,15 +2,15 @@ package io.sunlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Candidacy;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.ElectionState;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.MonitoringReport;
-import io.sunlog.core.message.VoterState;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Candidacy;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.ElectionState;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.tuning.GatewayLoad;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,7 @@ class TrafficTotalsTest {
         1,
         0,
         VoterState.VOTER,
-        DiskMark.NONE,
+        DurableWatermark.NONE,
         LogPosition.ORIGIN,
         LogPosition.ORIGIN,
         false,

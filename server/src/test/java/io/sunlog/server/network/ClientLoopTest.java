@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.sunlog.node.loop.LoopBorrower;
+import io.sunlog.node.loop.EventLoopMigrator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -35,7 +35,8 @@ class ClientLoopTest {
   private static final int SLOW_REQUEST = 255;
 
   private final Thread protocolThread = new Thread(this::runProtocolThread);
-  private final LoopBorrower borrower = new LoopBorrower(() -> LockSupport.unpark(protocolThread));
+  private final EventLoopMigrator borrower =
+      new EventLoopMigrator(() -> LockSupport.unpark(protocolThread));
   private final ClientNetwork network = new ClientNetwork(10, borrower, () -> 0);
   private final EventLoop loop = network.getEventLoops().next();
   private final Socket socket = new Socket();
@@ -250,8 +251,8 @@ class ClientLoopTest {
       // Without this, the loop could be lent again for its remaining work.
       stopped = true;
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos <= LoopBorrower.MAX_TURN_NANOS) {
-        LockSupport.parkNanos(LoopBorrower.MAX_TURN_NANOS);
+      while (System.nanoTime() - startNanos <= EventLoopMigrator.MAX_TURN_NANOS) {
+        LockSupport.parkNanos(EventLoopMigrator.MAX_TURN_NANOS);
       }
     }
   }

@@ -2,8 +2,8 @@ package io.sunlog.server.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus.PeerStatus;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.ReplicaStatus.PeerStatus;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,12 +3,12 @@ package io.sunlog.server.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.ReadLogRequest;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.AppliedEntry.Disposition;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.AppliedEntry.Disposition;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Result;

@@ -7,7 +7,7 @@ import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.checker.InventoryModel;
-import io.sunlog.core.request.Outcome.Answered;
+import io.sunlog.core.model.request.Outcome.Answered;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;

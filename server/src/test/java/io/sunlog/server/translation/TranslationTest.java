@@ -7,9 +7,9 @@ import com.google.protobuf.TextFormat;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.WriteEntry;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.inventory.Inventory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,13 +40,13 @@ class TranslationTest {
   void feedReturnsTheWriteAsSent(String text) throws TextFormat.ParseException {
     Request write = TextFormat.parse(text, Request.class);
     var translated =
-        (io.sunlog.core.request.Request.Write)
+        (io.sunlog.core.model.request.Request.Write)
             new RequestTranslator("test")
                 .translateRequest(new WriteIdentity(clientId, 8, 6).applyTo(write));
     byte[] result = new Inventory().apply(20, 30, translated.command().command());
     AppliedEntry applied =
         new AppliedEntry(
-            io.sunlog.core.log.LogEntry.create(20, 2, 30, translated.command()),
+            io.sunlog.core.model.log.LogEntry.create(20, 2, 30, translated.command()),
             AppliedEntry.Disposition.EXECUTED,
             result);
     WriteEntry entry =

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.clock.ReplicaTime;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.clock.ReplicaTime;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;

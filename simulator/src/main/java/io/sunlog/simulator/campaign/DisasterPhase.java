@@ -1,8 +1,8 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ObservedEvent;
 import io.sunlog.simulator.cluster.SimulatedCluster;

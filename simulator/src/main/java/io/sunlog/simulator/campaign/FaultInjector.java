@@ -1,8 +1,8 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.ObservedEvent;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;

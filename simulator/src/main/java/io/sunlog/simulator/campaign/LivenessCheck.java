@@ -1,7 +1,7 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.FeedCheck;

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

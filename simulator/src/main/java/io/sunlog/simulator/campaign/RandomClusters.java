@@ -1,8 +1,8 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;

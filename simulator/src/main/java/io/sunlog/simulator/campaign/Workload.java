@@ -3,8 +3,8 @@ package io.sunlog.simulator.campaign;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.SimulatedCaller;
@@ -125,7 +125,8 @@ final class Workload {
       return;
     }
     Call call =
-        cluster.submitRequest(drawGateway(), new io.sunlog.core.request.Request.IssueClientId());
+        cluster.submitRequest(
+            drawGateway(), new io.sunlog.core.model.request.Request.IssueClientId());
     call.setCallback(
         () -> {
           if (call.isOk()) {

@@ -2,7 +2,7 @@ package io.sunlog.simulator.cluster;
 
 import io.sunlog.api.v1.Response;
 import io.sunlog.checker.Operation;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import java.time.Duration;
 import java.util.Objects;

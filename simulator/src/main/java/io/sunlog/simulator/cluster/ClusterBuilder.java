@@ -1,10 +1,10 @@
 package io.sunlog.simulator.cluster;
 
 import io.sunlog.controller.AdaptiveController;
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.Limits;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.InventoryFactory;

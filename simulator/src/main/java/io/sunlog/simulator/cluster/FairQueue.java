@@ -1,6 +1,6 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.message.Lane;
+import io.sunlog.core.model.message.Lane;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.context.Effects;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.state.context.Effects;
+import io.sunlog.core.state.context.ProtocolEvent;
 
 /** Passes a replica's outputs to the process that presently runs it. */
 final class ForwardingEffects implements Effects {

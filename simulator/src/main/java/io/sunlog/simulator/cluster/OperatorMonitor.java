@@ -1,13 +1,13 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ChangeResult;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ChangeResult;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import java.util.ArrayList;

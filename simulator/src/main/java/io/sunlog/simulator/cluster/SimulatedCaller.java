@@ -1,9 +1,9 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.simulator.invariant.MachineClock;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,10 +2,10 @@ package io.sunlog.simulator.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.LinkEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.LinkEvent;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.node.codec.MessageCodec;
 import java.time.Duration;
 import java.util.ArrayList;

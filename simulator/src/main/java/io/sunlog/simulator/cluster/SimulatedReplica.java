@@ -1,9 +1,9 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.execution.StateLoader;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.FeedCoverage;
+import io.sunlog.core.execution.machine.StateLoader;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;

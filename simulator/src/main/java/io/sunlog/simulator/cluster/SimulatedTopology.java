@@ -1,6 +1,6 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.execution.BatchExecutor;
+import io.sunlog.core.execution.machine.BatchExecutor;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;

@@ -1,10 +1,10 @@
 package io.sunlog.simulator.cluster;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;

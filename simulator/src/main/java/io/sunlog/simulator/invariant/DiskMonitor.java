@@ -1,9 +1,9 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Map;
 import java.util.Objects;
@@ -36,10 +36,10 @@ public final class DiskMonitor {
   private final Coverage coverage;
   private Condition condition = Condition.UNVERIFIED;
   private @Nullable EntryNode durableLog;
-  private DiskMark latestMark = DiskMark.NONE;
+  private DurableWatermark latestMark = DurableWatermark.NONE;
   private LogPosition lostPosition = LogPosition.ORIGIN;
-  private DiskMark lostMark = DiskMark.NONE;
-  private Map<Integer, DiskMark> savedPeerMarks = Map.of();
+  private DurableWatermark lostMark = DurableWatermark.NONE;
+  private Map<Integer, DurableWatermark> savedPeerWatermarks = Map.of();
 
   private Alteration lastAlteration = Alteration.WIPE;
   private boolean copied;
@@ -122,7 +122,7 @@ public final class DiskMonitor {
               latestMark.term(),
               metadata == null ? 0 : metadata.getTerm());
       altered = false;
-      savedPeerMarks = Map.of();
+      savedPeerWatermarks = Map.of();
       condition = Condition.UNVERIFIED;
       lostPosition =
           getDurablePosition().isAfter(lostPosition) ? getDurablePosition() : lostPosition;
@@ -147,12 +147,12 @@ public final class DiskMonitor {
     return lostMark.term();
   }
 
-  Map<Integer, DiskMark> getSavedPeerMarks() {
-    return savedPeerMarks;
+  Map<Integer, DurableWatermark> getSavedPeerWatermarks() {
+    return savedPeerWatermarks;
   }
 
-  void setSavedPeerMarks(Map<Integer, DiskMark> marks) {
-    savedPeerMarks = marks;
+  void setSavedPeerWatermarks(Map<Integer, DurableWatermark> marks) {
+    savedPeerWatermarks = marks;
   }
 
   void observeDurableWrite(EntryNode log, byte @Nullable [] metadata) {
@@ -161,14 +161,15 @@ public final class DiskMonitor {
       boolean wasReliable = isReliable();
       durableMetadata = Metadata.decodeMetadata(metadata);
       copied &= durableMetadata.isCopied();
-      repairTarget = durableMetadata.isFlagged() ? repairTarget : null;
-      lastReliableState = wasReliable && durableMetadata.isFlagged() ? null : lastReliableState;
+      repairTarget = durableMetadata.isRejoinRequired() ? repairTarget : null;
+      lastReliableState =
+          wasReliable && durableMetadata.isRejoinRequired() ? null : lastReliableState;
     }
     recordStateIfReliable();
   }
 
   private boolean isReliable() {
-    return durableMetadata != null && !durableMetadata.isFlagged() && !copied;
+    return durableMetadata != null && !durableMetadata.isRejoinRequired() && !copied;
   }
 
   private void recordStateIfReliable() {
@@ -191,7 +192,7 @@ public final class DiskMonitor {
   }
 
   /** Records a mark that the replica has told a peer. */
-  void observeMark(DiskMark mark) {
+  void observeMark(DurableWatermark mark) {
     latestMark = mark.isAfter(latestMark) ? mark : latestMark;
     if (condition == Condition.BEHIND && hasCaughtUp(mark)) {
       markIntact();
@@ -201,7 +202,7 @@ public final class DiskMonitor {
   /** Records a request for votes, which implies the candidate's own and carries no mark. */
   void observeOwnVote(long term) {
     if (term > latestMark.term()) {
-      latestMark = new DiskMark(latestMark.rejoin(), term, 0, 0);
+      latestMark = new DurableWatermark(latestMark.rejoin(), term, 0, 0);
     }
   }
 
@@ -222,7 +223,7 @@ public final class DiskMonitor {
     markIntact();
   }
 
-  void observeVerification(DiskMark startMark) {
+  void observeVerification(DurableWatermark startMark) {
     if (condition != Condition.UNVERIFIED) {
       return;
     }
@@ -235,7 +236,7 @@ public final class DiskMonitor {
   }
 
   /** A log from before the lost mark's term may still allow a second vote in that term. */
-  private boolean hasCaughtUp(DiskMark mark) {
+  private boolean hasCaughtUp(DurableWatermark mark) {
     return !lostMark.isAfter(mark)
         && !lostPosition.isAfter(getDurablePosition())
         && getDurablePosition().term() >= lostMark.term();
@@ -248,6 +249,6 @@ public final class DiskMonitor {
   private void markIntact() {
     condition = Condition.INTACT;
     lostPosition = LogPosition.ORIGIN;
-    lostMark = DiskMark.NONE;
+    lostMark = DurableWatermark.NONE;
   }
 }

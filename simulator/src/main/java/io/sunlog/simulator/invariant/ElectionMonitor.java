@@ -1,10 +1,10 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.message.FastBallot;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.message.FastBallot;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.HashMap;
 import java.util.Map;

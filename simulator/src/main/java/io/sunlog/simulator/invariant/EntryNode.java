@@ -1,9 +1,9 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.CommandCursor;
-import io.sunlog.core.log.IntentId;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Proposal;
+import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Proposal;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Arrays;
 import java.util.Collection;

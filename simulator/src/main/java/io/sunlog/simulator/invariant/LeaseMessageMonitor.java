@@ -1,7 +1,7 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.state.context.ProtocolEvent;
 
 /** Passes what one start of a replica does with leases to the monitors that span replicas. */
 final class LeaseMessageMonitor {
@@ -35,10 +35,7 @@ final class LeaseMessageMonitor {
           coverage.countState(RareState.CONFLICTING_REGIONAL_READ);
       case Message.HeartbeatReply reply -> {
         termLeases.observePromise(
-            self,
-            Integer.numberOfTrailingZeros(recipients),
-            reply.term(),
-            reply.withholdingNanos());
+            self, Integer.numberOfTrailingZeros(recipients), reply.term(), reply.voteLeaseNanos());
         grants.observeRenewals(reply.term(), reply.leaseNanos(), reply.renewedGrants());
       }
       case Message.VoteReply reply when !reply.preVote() ->

@@ -1,15 +1,15 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.clock.ClockReading;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.support.Timeouts;
 import java.util.function.LongSupplier;
 
 /**

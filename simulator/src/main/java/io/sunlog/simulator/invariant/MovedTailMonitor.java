@@ -1,7 +1,7 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
 import java.util.List;

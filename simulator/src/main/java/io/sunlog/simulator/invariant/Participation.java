@@ -1,6 +1,6 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.LogPosition;
 import java.util.Map;
 
 /**

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.simulator.invariant.Participation.Contact;
 import io.sunlog.simulator.invariant.Participation.Kind;
 import java.util.HashMap;

@@ -1,19 +1,19 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.SnapshotDescriptor;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
@@ -31,7 +31,7 @@ public final class ProcessMonitor {
   private final LogMonitor logs;
   private final DiskMonitor disk;
   private final LeaseMessageMonitor leases;
-  private final PeerMarkMonitor peerMarks;
+  private final PeerWatermarkMonitor peerWatermarks;
   private final PromotionMonitor promotion;
   private final ElectionMonitor elections;
   private final ParticipationMonitor participation;
@@ -83,7 +83,7 @@ public final class ProcessMonitor {
     promotion = new PromotionMonitor(logs, disk, self, bootId, recovered);
     elections = new ElectionMonitor(logs, promotion, self, bootId);
     participation = new ParticipationMonitor(audit, disk, promotion, () -> last, self);
-    peerMarks = new PeerMarkMonitor(disk);
+    peerWatermarks = new PeerWatermarkMonitor(disk);
     if (recovered.damage() != null) {
       coverage.countState(RareState.DAMAGED_DISK_DETECTED);
     }
@@ -108,7 +108,7 @@ public final class ProcessMonitor {
     promotion.observeReceivedMessage(sender, senderBootId, message);
     participation.observeReceivedMessage(sender, senderBootId, message);
     switch (message) {
-      case Message.Heartbeat heartbeat -> peerMarks.observeReceivedHeartbeat(heartbeat);
+      case Message.Heartbeat heartbeat -> peerWatermarks.observeReceivedHeartbeat(heartbeat);
       case Message.VoteRequest request -> elections.observeVoteRequest(request);
       case Message.VoteReply reply -> elections.observeReceivedReply(sender, reply);
       case Message.FastVote vote -> elections.observeFastVote(sender, vote);
@@ -127,10 +127,10 @@ public final class ProcessMonitor {
     switch (message) {
       case Message.HeartbeatReply reply -> {
         if (promotion.hasEpoch()) {
-          peerMarks.observeSentReply(
+          peerWatermarks.observeSentReply(
               Integer.numberOfTrailingZeros(recipients), reply.disk().knownMark());
         }
-        if (reply.withholdingNanos() > 0) {
+        if (reply.voteLeaseNanos() > 0) {
           promotion.requireVoter("promised to withhold its vote");
         }
       }
@@ -138,7 +138,7 @@ public final class ProcessMonitor {
           promotion.requireVoter("confirmed a grant");
       case Message.Heartbeat heartbeat -> {
         observeHeartbeat(heartbeat);
-        peerMarks.observeSentHeartbeat(recipients, heartbeat);
+        peerWatermarks.observeSentHeartbeat(recipients, heartbeat);
       }
       case Message.Append append -> {
         elections.observeAppend(self, append);
@@ -176,7 +176,7 @@ public final class ProcessMonitor {
   public void observeDiskRequest(DiskRequest request) {
     if (request instanceof DiskRequest.Write write) {
       observeWrite(write);
-      peerMarks.observeSubmittedWrite(write.sequence());
+      peerWatermarks.observeSubmittedWrite(write.sequence());
     } else if (request instanceof DiskRequest.AppendFeed(List<FeedRecord> records)) {
       // The followers' fsyncs can commit an entry that this replica has not yet sent to its disk.
       LogPosition position = records.getLast().entry().getPosition();
@@ -191,7 +191,7 @@ public final class ProcessMonitor {
   /** Observes an event when storage produces it, which is before the replica receives it. */
   public void observeDiskEvent(DiskEvent event) {
     if (event instanceof DiskEvent.Written(long sequence)) {
-      peerMarks.observeCompletedWrite(sequence);
+      peerWatermarks.observeCompletedWrite(sequence);
       while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= sequence) {
         PendingWrite write = pendingWrites.removeFirst();
         durable = write.last();

@@ -1,18 +1,18 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.state.Metadata;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.DiskReport;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Arrays;
 import java.util.Objects;
@@ -28,8 +28,8 @@ final class PromotionMonitor {
   private final long bootId;
   private final boolean copied;
   private final long[] peerBootIds;
-  private DiskMark startMark = DiskMark.NONE;
-  private DiskMark reportedMark = DiskMark.NONE;
+  private DurableWatermark startMark = DurableWatermark.NONE;
+  private DurableWatermark reportedMark = DurableWatermark.NONE;
 
   /** The position of the last submitted reset. Its snapshot is durable before the submission. */
   private LogPosition resetPosition = LogPosition.ORIGIN;
@@ -175,9 +175,9 @@ final class PromotionMonitor {
 
   /** A promotion begins with the write that clears the start mark. */
   private void observeLearnerMetadata(Metadata metadata) {
-    DiskMark storedMark = metadata.getStartMark();
+    DurableWatermark storedMark = metadata.getStartMark();
     if (flagged
-        && !metadata.isFlagged()
+        && !metadata.isRejoinRequired()
         && storedMark != null
         && disk.isRepaired(metadata, resetPosition)) {
       // The repaired disk is verified like any other, by the replies from now on.

@@ -1,8 +1,8 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.Rejection;

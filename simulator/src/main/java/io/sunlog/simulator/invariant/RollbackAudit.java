@@ -1,8 +1,8 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.support.ReplicaSets;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.invariant.Participation.Contact;
 import io.sunlog.simulator.invariant.Participation.Kind;

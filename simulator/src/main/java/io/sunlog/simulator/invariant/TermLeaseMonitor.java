@@ -1,8 +1,8 @@
 package io.sunlog.simulator.invariant;
 
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Arrays;
@@ -60,8 +60,7 @@ public final class TermLeaseMonitor {
   void observeFastWin(long term, int voters) {
     for (int replica = 0; replica < membership.getReplicaCount(); replica++) {
       if (!ReplicaSets.contains(voters, replica)
-          && countWithholdingReplicas(replica, term - 1, readClocks())
-              > membership.getReplicaCount() / 2) {
+          && countVoteLeases(replica, term - 1, readClocks()) > membership.getReplicaCount() / 2) {
         coverage.countState(RareState.FAST_ELECTION_WON_DURING_LEASE);
       }
     }
@@ -69,7 +68,7 @@ public final class TermLeaseMonitor {
 
   /** Checks the claim of {@code replica} that it holds a lease on {@code term}. */
   void observeClaim(int replica, long term) {
-    int withholdingCount = countWithholdingReplicas(replica, term, readClocks());
+    int withholdingCount = countVoteLeases(replica, term, readClocks());
     if (withholdingCount <= membership.getReplicaCount() / 2) {
       reportExpiredClaim(
           replica, "term %d with the promises of %d replicas".formatted(term, withholdingCount));
@@ -105,7 +104,7 @@ public final class TermLeaseMonitor {
       }
       int withholdingCount =
           promiseEndNanos.keySet().stream()
-              .mapToInt(term -> countWithholdingReplicas(gateway, term, submissionNanos))
+              .mapToInt(term -> countVoteLeases(gateway, term, submissionNanos))
               .max()
               .orElse(1);
       if (!hasToken || withholdingCount <= membership.getReplicaCount() / 2) {
@@ -124,7 +123,7 @@ public final class TermLeaseMonitor {
   /**
    * Counts {@code recipient}, and the peers whose promises to it outlast their {@code clockNanos}.
    */
-  private int countWithholdingReplicas(int recipient, long term, long[] clockNanos) {
+  private int countVoteLeases(int recipient, long term, long[] clockNanos) {
     long[][] ends = promiseEndNanos.get(term);
     int withholdingCount = 1;
     for (int peer = 0; ends != null && peer < ends.length; peer++) {

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.testbed;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.simulator.testbed.Scenario.Fault;
 import io.sunlog.simulator.testbed.Scenario.Phase;
 import java.util.Arrays;

@@ -2,9 +2,9 @@ package io.sunlog.simulator.testbed;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.DecisionRule;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.testbed;
 
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;

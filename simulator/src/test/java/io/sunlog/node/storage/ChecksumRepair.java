@@ -1,6 +1,6 @@
 package io.sunlog.node.storage;
 
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.LogPosition;
 import java.nio.ByteBuffer;
 
 /** Recomputes the checksums of an edited file, so that recovery parses its content. */

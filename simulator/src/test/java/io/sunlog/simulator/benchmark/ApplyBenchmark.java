@@ -2,12 +2,12 @@ package io.sunlog.simulator.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sunlog.core.execution.ExecutionState;
-import io.sunlog.core.execution.ExecutionTimer;
-import io.sunlog.core.log.CommandCursor;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.session.SessionTable;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.machine.ExecutionState;
+import io.sunlog.core.execution.machine.ExecutionTimer;
+import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.QueryCodec;
 import io.sunlog.statemachine.PendingCommands;

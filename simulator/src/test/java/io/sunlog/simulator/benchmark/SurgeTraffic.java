@@ -1,10 +1,10 @@
 package io.sunlog.simulator.benchmark;
 
-import io.sunlog.core.log.BatchOrigin;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.CommandBatchBuilder;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;

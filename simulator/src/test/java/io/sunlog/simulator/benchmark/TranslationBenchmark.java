@@ -11,15 +11,15 @@ import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.WriteEntry;
-import io.sunlog.core.execution.ExecutionState;
-import io.sunlog.core.execution.ExecutionTimer;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.session.SessionTable;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.machine.ExecutionState;
+import io.sunlog.core.execution.machine.ExecutionTimer;
+import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.Query;
@@ -144,8 +144,8 @@ public final class TranslationBenchmark {
     for (Request request : parsedBatch.getRequestsList()) {
       checksum.update(
           switch (requests.translateRequest(request)) {
-            case io.sunlog.core.request.Request.Write write -> write.command().command();
-            case io.sunlog.core.request.Request.Read read -> read.query();
+            case io.sunlog.core.model.request.Request.Write write -> write.command().command();
+            case io.sunlog.core.model.request.Request.Read read -> read.query();
             default -> throw new IllegalStateException(request + " is neither a write nor a read");
           });
     }

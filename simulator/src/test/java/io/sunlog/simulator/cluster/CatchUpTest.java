@@ -2,11 +2,11 @@ package io.sunlog.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.Limits;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package io.sunlog.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.SeatState;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.state.context.ProtocolEvent;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -2,14 +2,14 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.FeedRecord;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;

@@ -4,16 +4,16 @@ import static io.sunlog.simulator.disk.StorageFixture.createEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.LostState;
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogId;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.LostState;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
@@ -373,7 +373,7 @@ class ExternalWatermarkTest {
 
   private static Metadata createLearner(long term) {
     Metadata metadata = createVoter(term, 1);
-    metadata.setStartMark(DiskMark.NONE);
+    metadata.setStartMark(DurableWatermark.NONE);
     return metadata;
   }
 

@@ -2,8 +2,8 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,10 +3,10 @@ package io.sunlog.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;

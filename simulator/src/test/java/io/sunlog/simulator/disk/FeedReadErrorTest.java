@@ -3,11 +3,11 @@ package io.sunlog.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.StorageOptions;

@@ -2,8 +2,8 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.IndexSet;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.LocalFileSystem;

@@ -2,15 +2,15 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.BatchOrigin;
-import io.sunlog.core.log.CommandBatchBuilder;
-import io.sunlog.core.log.FeedRecordBuilder;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.FeedRecordBuilder;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;
 import java.util.List;

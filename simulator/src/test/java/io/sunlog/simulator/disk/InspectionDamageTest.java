@@ -2,8 +2,8 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;

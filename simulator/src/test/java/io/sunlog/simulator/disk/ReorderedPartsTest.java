@@ -2,8 +2,8 @@ package io.sunlog.simulator.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;

@@ -3,11 +3,11 @@ package io.sunlog.simulator.disk;
 import static io.sunlog.simulator.disk.StorageFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.disk.SnapshotReader;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.SnapshotDescriptor;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;

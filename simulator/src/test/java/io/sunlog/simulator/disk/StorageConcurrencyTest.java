@@ -3,9 +3,9 @@ package io.sunlog.simulator.disk;
 import static io.sunlog.simulator.disk.StorageFixture.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.StorageOptions;

@@ -2,11 +2,11 @@ package io.sunlog.simulator.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.Backup;
 import io.sunlog.node.BackupFile;

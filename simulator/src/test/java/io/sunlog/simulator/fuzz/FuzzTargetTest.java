@@ -3,7 +3,7 @@ package io.sunlog.simulator.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.state.durable.Metadata;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;

@@ -1,23 +1,23 @@
 package io.sunlog.simulator.fuzz;
 
-import io.sunlog.core.log.BatchOrigin;
-import io.sunlog.core.log.ClientId;
-import io.sunlog.core.log.CommandBatch;
-import io.sunlog.core.log.GrantTable;
-import io.sunlog.core.log.IntentId;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.log.WriteId;
-import io.sunlog.core.message.DiskMark;
-import io.sunlog.core.message.DiskReport;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Proposal;
-import io.sunlog.core.message.VersionReport;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.session.SessionTable;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.GrantTable;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.WriteId;
+import io.sunlog.core.model.message.DiskReport;
+import io.sunlog.core.model.message.DurableWatermark;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
@@ -96,7 +96,15 @@ public final class SampleData {
             4,
             VersionReport.NONE,
             new DiskReport(
-                new DiskMark(grant, 1, 9, 3), true, 2, false, grant, grant, true, grant, grant),
+                new DurableWatermark(grant, 1, 9, 3),
+                true,
+                2,
+                false,
+                grant,
+                grant,
+                true,
+                grant,
+                grant),
             1,
             1000,
             1000,

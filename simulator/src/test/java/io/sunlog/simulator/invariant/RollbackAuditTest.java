@@ -3,11 +3,11 @@ package io.sunlog.simulator.invariant;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
-import static io.sunlog.core.log.Payload.OperatorChange.ANY_REVISION;
+import static io.sunlog.core.model.log.Payload.OperatorChange.ANY_REVISION;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
-import io.sunlog.core.log.OperatorCommand;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;

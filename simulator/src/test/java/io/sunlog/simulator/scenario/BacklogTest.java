@@ -5,8 +5,8 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request.ReadBarrier;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request.ReadBarrier;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 

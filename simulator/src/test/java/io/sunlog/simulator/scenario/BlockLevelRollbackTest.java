@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
-import static io.sunlog.core.context.ProtocolEvent.REJOINED;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -15,13 +15,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.sunlog.core.disk.RecoveredState;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.message.Message.Heartbeat;
-import io.sunlog.core.message.Message.HeartbeatReply;
-import io.sunlog.core.message.Message.VoteReply;
-import io.sunlog.core.message.Message.VoteRequest;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.VoteReply;
+import io.sunlog.core.model.message.Message.VoteRequest;
+import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;

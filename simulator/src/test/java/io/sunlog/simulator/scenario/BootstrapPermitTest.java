@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.LogId;
+import io.sunlog.core.model.log.LogId;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.storage.BootstrapPermit;
 import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.simulator.cluster.SimulatedReplica;

@@ -1,10 +1,10 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.time.Duration;
 import java.util.Arrays;

@@ -12,11 +12,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.message.Message.ProbeReply;
-import io.sunlog.core.message.Message.ReadProbe;
-import io.sunlog.core.request.Request.ReadBarrier;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.message.Message.ProbeReply;
+import io.sunlog.core.model.message.Message.ReadProbe;
+import io.sunlog.core.model.request.Request.ReadBarrier;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;

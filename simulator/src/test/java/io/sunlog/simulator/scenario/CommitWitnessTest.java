@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.COMMIT_UNREACHABLE;
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.COMMIT_UNREACHABLE;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
@@ -14,13 +14,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Message.Heartbeat;
-import io.sunlog.core.message.Message.HeartbeatReply;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request.MoveLeader;
-import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request.MoveLeader;
+import io.sunlog.core.model.request.Request.Recover;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;

@@ -1,17 +1,17 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.DISK_COPY_DETECTED;
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_COPY_DETECTED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;

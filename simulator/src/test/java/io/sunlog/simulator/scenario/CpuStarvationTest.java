@@ -1,15 +1,15 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -61,7 +61,7 @@ class CpuStarvationTest extends LivenessScenario {
         recordMessages(
             isFrom(SEOUL)
                 .and(_ -> !elected.get())
-                .and(hasType(HeartbeatReply.class, reply -> reply.withholdingNanos() > 0)));
+                .and(hasType(HeartbeatReply.class, reply -> reply.voteLeaseNanos() > 0)));
     cluster.runFor(ofSeconds(2));
     assertThat(getEvents(ELECTION_WON)).isEmpty();
     assertWritesResume(LONDON_1);

@@ -6,7 +6,7 @@ import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.Message;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Election;
-import io.sunlog.core.message.LeaderLoss;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.message.Election;
+import io.sunlog.core.model.message.LeaderLoss;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.server.monitoring.Diagnosis.State;
 import io.sunlog.simulator.cluster.SimulatedReplica;

@@ -1,17 +1,17 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
-import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
-import static io.sunlog.core.context.ProtocolEvent.GRANT_RELEASED;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.Drain;
-import io.sunlog.core.request.Request.ChangePolicy;
-import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.model.request.Request.ChangePolicy;
+import io.sunlog.core.model.request.Request.MoveLeader;
+import io.sunlog.core.state.Drain;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.SimulatedReplica;

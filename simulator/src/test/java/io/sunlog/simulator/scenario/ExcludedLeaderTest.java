@@ -1,16 +1,16 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
-import io.sunlog.core.request.Request.AnnounceSale;
-import io.sunlog.core.request.Request.ChangePolicy;
-import io.sunlog.core.request.Request.MoveLeader;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.request.Request.AnnounceSale;
+import io.sunlog.core.model.request.Request.ChangePolicy;
+import io.sunlog.core.model.request.Request.MoveLeader;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Call;
 import java.util.Arrays;

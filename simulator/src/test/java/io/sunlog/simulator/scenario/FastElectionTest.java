@@ -1,22 +1,22 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.FAST_VOTE_CAST;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.FAST_VOTE_CAST;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.FastBallot;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.FastVote;
-import io.sunlog.core.message.Message.Heartbeat;
-import io.sunlog.core.message.Message.HeartbeatReply;
-import io.sunlog.core.message.Message.VoteReply;
-import io.sunlog.core.message.Message.VoteRequest;
+import io.sunlog.core.model.message.FastBallot;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.FastVote;
+import io.sunlog.core.model.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.VoteReply;
+import io.sunlog.core.model.message.Message.VoteRequest;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -164,7 +164,7 @@ class FastElectionTest extends Scenario {
     assertThat(getEvents(FAST_VOTE_CAST)).hasSize(8);
     assertThat(replies)
         .isNotEmpty()
-        .allMatch(hasType(HeartbeatReply.class, reply -> reply.withholdingNanos() > 0));
+        .allMatch(hasType(HeartbeatReply.class, reply -> reply.voteLeaseNanos() > 0));
     healAndCheckHistory();
   }
 

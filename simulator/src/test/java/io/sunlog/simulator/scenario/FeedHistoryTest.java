@@ -1,24 +1,24 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.FEED_GAP_FOUND;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.state.context.ProtocolEvent.FEED_GAP_FOUND;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.Drain;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Message.FeedChunk;
-import io.sunlog.core.message.Message.FeedExtentRequest;
-import io.sunlog.core.message.Message.FeedReadReply;
-import io.sunlog.core.message.Message.FeedRequest;
-import io.sunlog.core.request.Request.Recover;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.Message.FeedChunk;
+import io.sunlog.core.model.message.Message.FeedExtentRequest;
+import io.sunlog.core.model.message.Message.FeedReadReply;
+import io.sunlog.core.model.message.Message.FeedRequest;
+import io.sunlog.core.model.request.Request.Recover;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.Drain;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;

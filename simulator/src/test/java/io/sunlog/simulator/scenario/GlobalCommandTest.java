@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
-import static io.sunlog.core.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_RELEASED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.SeatState;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
-import static io.sunlog.core.context.ProtocolEvent.GRANT_EXPIRED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_EXPIRED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -9,8 +9,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_APPENDED;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.IntentId;
-import io.sunlog.core.request.Request.Read;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.request.Request.Read;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.server.translation.RequestTranslator;

@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_INTERRUPTED;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ROUTE_CHANGED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_INTERRUPTED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ROUTE_CHANGED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -16,9 +16,9 @@ import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

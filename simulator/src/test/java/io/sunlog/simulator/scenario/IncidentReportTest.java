@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -8,13 +8,13 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Election;
-import io.sunlog.core.message.LeaderLoss.Cause;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.MonitoringReport;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request;
+import io.sunlog.core.model.message.Election;
+import io.sunlog.core.model.message.LeaderLoss.Cause;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.server.monitoring.Diagnosis.State;
 import io.sunlog.server.monitoring.ReplicaState;

@@ -1,14 +1,14 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.DISK_COPY_DETECTED;
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_COPY_DETECTED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static java.time.Duration.ofMillis;
 
 import io.sunlog.simulator.cluster.SimulatedCluster;

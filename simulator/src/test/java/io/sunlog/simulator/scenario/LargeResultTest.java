@@ -7,9 +7,9 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;

@@ -4,7 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.context.ProtocolEvent;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.BeforeEach;

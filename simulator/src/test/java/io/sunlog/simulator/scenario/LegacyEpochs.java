@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.state.Metadata;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;

@@ -6,9 +6,9 @@ import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.request.Request.Recover;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.Envelope;

@@ -1,14 +1,14 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.Heartbeat;
-import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.memory.HeapShares;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.memory.HeapShares;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;

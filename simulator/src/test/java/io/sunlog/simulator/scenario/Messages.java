@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Message.Append;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.Message.Append;
 import io.sunlog.simulator.cluster.Envelope;
 import java.util.Arrays;
 import java.util.List;

@@ -7,7 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
-import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.model.request.Request.ChangePolicy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,16 +1,16 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;

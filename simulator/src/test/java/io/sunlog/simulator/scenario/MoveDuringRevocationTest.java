@@ -2,7 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
 
-import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.model.request.Request.MoveLeader;
 import org.junit.jupiter.api.Test;
 
 class MoveDuringRevocationTest extends GrantScenario {

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
-import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -9,8 +9,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.AppendAccepted;
-import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.model.message.Message.AppendAccepted;
+import io.sunlog.core.model.request.Request.ChangePolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

@@ -7,10 +7,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.AppendAccepted;
-import io.sunlog.core.message.Message.ProbeReply;
-import io.sunlog.core.message.Message.Propose;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.AppendAccepted;
+import io.sunlog.core.model.message.Message.ProbeReply;
+import io.sunlog.core.model.message.Message.Propose;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;

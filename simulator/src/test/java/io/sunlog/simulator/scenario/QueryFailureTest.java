@@ -4,7 +4,7 @@ import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.request.Request.Read;
+import io.sunlog.core.model.request.Request.Read;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.server.translation.RequestTranslator;

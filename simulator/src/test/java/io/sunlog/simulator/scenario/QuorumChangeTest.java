@@ -1,19 +1,19 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
-import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_TRUNCATED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.state.context.ProtocolEvent.QUORUM_CHANGE_TRUNCATED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;

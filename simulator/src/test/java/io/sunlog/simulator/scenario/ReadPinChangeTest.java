@@ -3,7 +3,7 @@ package io.sunlog.simulator.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
-import io.sunlog.core.request.Request.ChangePolicy;
+import io.sunlog.core.model.request.Request.ChangePolicy;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Map;

@@ -8,10 +8,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.AppendRejected;
-import io.sunlog.core.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.AppendRejected;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Envelope;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +85,7 @@ class RegionalRelayTest extends Scenario {
 
     assertThat(cluster.getStatus(FRANKFURT_2).lastIndex()).isGreaterThan(lastIndex);
     assertThat(replies)
-        .extracting(reply -> ((HeartbeatReply) reply.message()).withholdingNanos())
+        .extracting(reply -> ((HeartbeatReply) reply.message()).voteLeaseNanos())
         .containsOnly(0L);
     healAndCheckHistory();
   }

@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import org.junit.jupiter.api.Test;

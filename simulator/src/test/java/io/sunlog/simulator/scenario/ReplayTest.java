@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ROUTE_CHANGED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ROUTE_CHANGED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -10,10 +10,10 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.message.Message.VoteRequest;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message.VoteRequest;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.params.ParameterizedTest;

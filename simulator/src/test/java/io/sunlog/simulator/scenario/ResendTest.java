@@ -1,16 +1,16 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ROUTE_CHANGED;
+import static io.sunlog.core.state.context.ProtocolEvent.ROUTE_CHANGED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.AppliedEntry;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.Propose;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.Propose;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import java.util.SplittableRandom;

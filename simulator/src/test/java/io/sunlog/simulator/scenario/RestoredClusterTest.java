@@ -1,19 +1,19 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.execution.AppliedState;
-import io.sunlog.core.execution.StateImage;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.LogPosition;
-import io.sunlog.core.message.LeaderLoss;
-import io.sunlog.core.message.Message;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.LeaderLoss;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;

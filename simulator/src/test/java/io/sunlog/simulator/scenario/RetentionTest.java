@@ -7,12 +7,12 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.log.FeedCoverage;
-import io.sunlog.core.log.IndexSet;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message.FeedExtentRequest;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message.FeedExtentRequest;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.cluster.FeedRead;

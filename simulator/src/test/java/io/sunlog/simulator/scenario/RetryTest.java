@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.LOG_TRUNCATED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.LOG_TRUNCATED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -11,8 +11,8 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.request.Outcome;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;

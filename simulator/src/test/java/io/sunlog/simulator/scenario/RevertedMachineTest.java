@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
@@ -12,11 +12,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.PeerEvidence.EntryDigest;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

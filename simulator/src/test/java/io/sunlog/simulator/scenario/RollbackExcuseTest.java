@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -8,7 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.sunlog.core.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

@@ -4,7 +4,7 @@ import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.util.Arrays;

@@ -6,8 +6,8 @@ import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedReplica;

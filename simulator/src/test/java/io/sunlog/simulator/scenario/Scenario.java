@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,18 +8,18 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.quorum.QuorumConfiguration;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request.Change;
-import io.sunlog.core.request.Request.ConfirmRecovery;
-import io.sunlog.core.request.Request.ExecuteChange;
-import io.sunlog.core.request.Request.IssueClientId;
-import io.sunlog.core.request.Request.MoveLeader;
-import io.sunlog.core.request.Request.PrepareRecovery;
-import io.sunlog.core.request.Request.ReadPolicy;
-import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request.Change;
+import io.sunlog.core.model.request.Request.ConfirmRecovery;
+import io.sunlog.core.model.request.Request.ExecuteChange;
+import io.sunlog.core.model.request.Request.IssueClientId;
+import io.sunlog.core.model.request.Request.MoveLeader;
+import io.sunlog.core.model.request.Request.PrepareRecovery;
+import io.sunlog.core.model.request.Request.ReadPolicy;
+import io.sunlog.core.model.request.Request.Recover;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.CONFIGURED_SETTINGS_IGNORED;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.state.context.ProtocolEvent.CONFIGURED_SETTINGS_IGNORED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.QUORUM_CHANGE_APPENDED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -13,10 +13,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
-import io.sunlog.core.log.Payload;
-import io.sunlog.core.message.Message.AppendAccepted;
-import io.sunlog.core.request.Request.ChangePolicy;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message.AppendAccepted;
+import io.sunlog.core.model.request.Request.ChangePolicy;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import io.sunlog.simulator.cluster.Envelope;

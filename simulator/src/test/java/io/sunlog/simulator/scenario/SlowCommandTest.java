@@ -1,11 +1,11 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.log.AppliedEntry;
+import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.simulator.cluster.Call;

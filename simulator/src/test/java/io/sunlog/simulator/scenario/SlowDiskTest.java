@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.context.ProtocolEvent.REJOINED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -12,13 +12,13 @@ import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.disk.DiskRequest;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.HeartbeatReply;
-import io.sunlog.core.message.Message.LogChunk;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.LogChunk;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.Arrays;

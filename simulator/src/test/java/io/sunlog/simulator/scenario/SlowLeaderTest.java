@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.GRANT_APPENDED;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
-import static io.sunlog.core.context.ProtocolEvent.SLOWNESS_DETECTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_APPENDED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.SLOWNESS_DETECTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -13,11 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.controller.Explanation;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.Message.AppendAccepted;
-import io.sunlog.core.request.Outcome;
-import io.sunlog.core.request.Request;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message.AppendAccepted;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ProcessThrottle;

@@ -1,14 +1,14 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.INDEX_RANGE_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.INDEX_RANGE_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message;
-import io.sunlog.core.request.Request.Recover;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

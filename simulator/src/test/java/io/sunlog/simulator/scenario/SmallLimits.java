@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.support.Limits;
+import io.sunlog.core.model.support.Limits;
 
 /** Limits that a script reaches within a few simulated seconds. */
 final class SmallLimits {

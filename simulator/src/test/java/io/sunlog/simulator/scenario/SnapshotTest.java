@@ -1,12 +1,12 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
-import static io.sunlog.core.context.ProtocolEvent.DISK_FLAGGED;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.LEADER_STEPPED_DOWN;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_INSTALLED;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_SAVED;
-import static io.sunlog.core.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -15,11 +15,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
-import io.sunlog.core.message.Lane;
-import io.sunlog.core.message.Message.SnapshotChunk;
-import io.sunlog.core.message.Message.SnapshotChunkRequest;
-import io.sunlog.core.message.Message.SnapshotOffer;
-import io.sunlog.core.quorum.QuorumConfiguration;
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message.SnapshotChunk;
+import io.sunlog.core.model.message.Message.SnapshotChunkRequest;
+import io.sunlog.core.model.message.Message.SnapshotOffer;
+import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ObservedEvent;

@@ -2,7 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.announcesCommitOf;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
@@ -15,12 +15,12 @@ import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
-import io.sunlog.core.host.ReplicaStatus.Role;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.AppendAccepted;
-import io.sunlog.core.message.Message.ProbeReply;
-import io.sunlog.core.message.Message.ReadProbe;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.AppendAccepted;
+import io.sunlog.core.model.message.Message.ProbeReply;
+import io.sunlog.core.model.message.Message.ReadProbe;
+import io.sunlog.core.state.ReplicaStatus.Role;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;

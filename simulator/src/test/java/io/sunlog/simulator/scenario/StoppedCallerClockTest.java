@@ -5,11 +5,11 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.clock.CallerTime;
-import io.sunlog.core.clock.ClockToken;
-import io.sunlog.core.request.Request.ChangePolicy;
-import io.sunlog.core.request.Request.ReadBarrier;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.clock.CallerTime;
+import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.request.Request.ChangePolicy;
+import io.sunlog.core.model.request.Request.ReadBarrier;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;

@@ -1,9 +1,9 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.FAST_VOTE_CAST;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.FAST_VOTE_CAST;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -11,10 +11,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.Heartbeat;
-import io.sunlog.core.quorum.Membership;
-import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.Heartbeat;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;

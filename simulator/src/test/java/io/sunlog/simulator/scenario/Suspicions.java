@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.message.ElectionState;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.quorum.Membership;
+import io.sunlog.core.model.message.ElectionState;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
-import static io.sunlog.core.context.ProtocolEvent.DISK_VOUCHED_FOR;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_STARTED;
-import static io.sunlog.core.context.ProtocolEvent.ELECTION_WON;
-import static io.sunlog.core.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.crossesBoundaryOf;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -16,13 +16,13 @@ import static java.time.Duration.ofSeconds;
 import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.host.ReplicaStatus.Role;
-import io.sunlog.core.message.Message.Append;
-import io.sunlog.core.message.Message.Heartbeat;
-import io.sunlog.core.message.Message.HeartbeatReply;
-import io.sunlog.core.message.Message.VoteReply;
-import io.sunlog.core.message.VoterState;
-import io.sunlog.core.request.Request.MoveLeader;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.Heartbeat;
+import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.model.message.Message.VoteReply;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.request.Request.MoveLeader;
+import io.sunlog.core.state.ReplicaStatus.Role;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -128,7 +128,7 @@ class TermLeaseTest extends Scenario {
         recordMessages(
             isFrom(VIRGINIA_1)
                 .and(isTo(TOKYO))
-                .and(hasType(HeartbeatReply.class, reply -> reply.withholdingNanos() > 0)));
+                .and(hasType(HeartbeatReply.class, reply -> reply.voteLeaseNanos() > 0)));
     cluster.runFor(ofMillis(150));
 
     assertThat(promises).isNotEmpty();

@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.core.context.ProtocolEvent.UNRELATED_EPOCH_DETECTED;
+import static io.sunlog.core.state.context.ProtocolEvent.UNRELATED_EPOCH_DETECTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -9,14 +9,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sunlog.core.host.ReplicaStatus;
-import io.sunlog.core.log.Epoch;
-import io.sunlog.core.log.Payload.ClusterVersion;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.message.VersionReport;
-import io.sunlog.core.request.Request.Recover;
-import io.sunlog.core.support.Limits;
-import io.sunlog.core.support.ReplicaSets;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.Payload.ClusterVersion;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.request.Request.Recover;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
@@ -165,7 +165,7 @@ class UnrelatedEpochTest extends Scenario {
         new VersionReport("", 99, 99, 99, version, version),
         reply.disk(),
         reply.term(),
-        reply.withholdingNanos(),
+        reply.voteLeaseNanos(),
         reply.leaseNanos(),
         reply.renewedGrants(),
         reply.unreachableLogTimeMillis());

@@ -5,11 +5,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.sunlog.core.context.ProtocolEvent;
-import io.sunlog.core.log.LogEntry;
-import io.sunlog.core.log.WallClockOffset;
-import io.sunlog.core.message.Message;
-import io.sunlog.core.support.Timeouts;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.WallClockOffset;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Envelope;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -16,7 +16,7 @@ import io.sunlog.api.v1.Section;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
-import io.sunlog.core.execution.StateImage;
+import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
 import io.sunlog.node.NodeBuilder;

@@ -1,0 +1,178 @@
+package io.sunlog.core.consensus.election;
+
+import io.sunlog.core.model.message.Candidacy;
+import io.sunlog.core.model.message.ElectionState;
+import io.sunlog.core.model.message.FastBallot;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.RecoveryTakeover;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.TermState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Elects a leader without waiting for the leases to expire. Two replicas of a term confirm each of
+ * its lease reads, so none can complete once all but one are durably in a later term.
+ *
+ * <p>No candidate asks for votes. Each replica that sees all followers suspect the leader votes for
+ * the best of them, and the others join the first ballot that they receive. See
+ * journal/fast-election.md.
+ */
+public final class FastElection {
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final TermState terms;
+  private final Recovery recovery;
+  private final RecoveryTakeover takeover;
+  private final LeaderSuspicion suspicion;
+  private final Voter voter;
+  private final Candidate candidate;
+
+  /** The ballot that this replica voted for, or else the last one that it refused. */
+  private @Nullable FastBallot ballot;
+
+  private boolean voted;
+
+  /** The set of the replicas whose durable votes for {@link #ballot} have arrived. */
+  private int voters = ReplicaSets.EMPTY;
+
+  /** The term that this replica led at the last flush in it, or a negative number. */
+  private long ledTerm = -1;
+
+  public FastElection(
+      ReplicaContext context,
+      LocalState local,
+      Recovery recovery,
+      RecoveryTakeover takeover,
+      LeaderSuspicion suspicion,
+      Voter voter,
+      Candidate candidate) {
+    this.context = context;
+    this.local = local;
+    this.terms = local.terms();
+    this.recovery = recovery;
+    this.takeover = takeover;
+    this.suspicion = suspicion;
+    this.voter = voter;
+    this.candidate = candidate;
+  }
+
+  public ElectionState getState() {
+    return new ElectionState(terms.getSuspect(), terms.isFastTerm());
+  }
+
+  /** Returns whether the peers need a heartbeat at once, because {@code last} is outdated. */
+  public boolean hasChangedSince(Message.Heartbeat last) {
+    return last.election().suspect() != terms.getSuspect()
+        || (terms.isFastTerm() && last.term() != terms.getTerm());
+  }
+
+  public void handleVote(int sender, FastBallot received) {
+    joinBallot(received);
+    countVote(sender, received);
+  }
+
+  /** Starts a ballot if one is due. {@code leading} is whether this replica leads its term. */
+  public void flush(boolean leading) {
+    if (leading) {
+      ledTerm = terms.getTerm();
+    } else if (ledTerm == terms.getTerm()) {
+      ledTerm = -1;
+    }
+    suspicion.updateSuspect();
+    Candidacy chosen =
+        isRetryDue()
+            ? candidate.getCandidacy()
+            : suspicion.findAgreedCandidacy(
+                candidate, context.getMembership().getFastElectionQuorum());
+    if (chosen != null) {
+      joinBallot(
+          new FastBallot(
+              terms.getTerm() + 1,
+              chosen.replica(),
+              chosen.lastPosition(),
+              candidate.getBootIds()));
+    }
+  }
+
+  /**
+   * A leader that was only paused can send entries after the suspicions. Their recipient refuses
+   * the ballot, and only that leader's log is then certain to get every vote.
+   */
+  private boolean isRetryDue() {
+    if (ballot == null || !isUndecided(ballot) || ledTerm != ballot.term() - 1) {
+      return false;
+    }
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+      if (heartbeat != null
+          && heartbeat.lastPosition().isAfter(ballot.lastPosition())
+          && heartbeat.lastPosition().term() < ballot.term()) {
+        return candidate.isElectable();
+      }
+    }
+    return false;
+  }
+
+  private boolean isUndecided(FastBallot other) {
+    return other.term() == terms.getTerm() && terms.getLeader() == Membership.NO_REPLICA;
+  }
+
+  private void joinBallot(FastBallot offered) {
+    terms.observeFastTerm(offered.term());
+    if (!isUndecided(offered) || (voted && ballot != null && ballot.term() == offered.term())) {
+      return;
+    }
+    if (!offered.equals(ballot)) {
+      ballot = offered;
+      voters = ReplicaSets.EMPTY;
+    }
+    voted =
+        !takeover.isInProgress()
+            && offered.bootIds().equals(candidate.getBootIds())
+            && (offered.candidate() != context.getSelf()
+                || offered.lastPosition().equals(local.log().getLastPosition()))
+            && voter.castFastVote(offered);
+    if (voted) {
+      context.reportEvent(
+          ProtocolEvent.FAST_VOTE_CAST,
+          "for " + context.getReplicaId(offered.candidate()) + " in term " + offered.term());
+      local.disk().runWhenDurable(() -> sendVote(offered));
+    }
+  }
+
+  private void sendVote(FastBallot durable) {
+    // The disk can be flagged while the vote awaits its fsync.
+    if (recovery.isVoter()) {
+      context.multicastMessage(
+          context.getPeerSet(), new Message.FastVote(durable, recovery.getMark()));
+      countVote(context.getSelf(), durable);
+    }
+  }
+
+  private void countVote(int replica, FastBallot counted) {
+    if (!counted.equals(ballot) || !isUndecided(counted)) {
+      return;
+    }
+    voters |= ReplicaSets.of(replica);
+    takeover
+        .getCertainPrefix()
+        .recordVotes(
+            counted.term(),
+            counted.candidate(),
+            counted.bootIds().get(counted.candidate()),
+            ReplicaSets.countMembers(voters));
+    if (counted.candidate() == context.getSelf()
+        && ReplicaSets.contains(voters, context.getSelf())
+        && ReplicaSets.countMembers(voters) >= context.getMembership().getFastElectionQuorum()
+        && candidate.mayCountOwnVote(counted.lastPosition())) {
+      // Its own vote is counted once, so it cannot win the term again after stepping down.
+      voters = ReplicaSets.EMPTY;
+      candidate.winFastElection();
+    }
+  }
+}

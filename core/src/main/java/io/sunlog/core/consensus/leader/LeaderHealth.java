@@ -1,0 +1,190 @@
+package io.sunlog.core.consensus.leader;
+
+import io.sunlog.core.consensus.replication.Replicator;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.recovery.Bootstrap;
+import io.sunlog.core.recovery.CommitWitnesses;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.tuning.Observation;
+import org.jspecify.annotations.Nullable;
+
+/** The conditions under which a leader cannot commit, and so steps down or hands off. */
+final class LeaderHealth {
+  /** With a round trip of 2 s to the leader and a proxy, a longer one nears the request timeout. */
+  private static final long MAX_COMMIT_LATENCY_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  /** The timeout for replies, plus the round trip by which a heartbeat precedes its reply. */
+  private static final long WITNESS_TIMEOUT_NANOS =
+      Timeouts.CHECK_QUORUM_TIMEOUT_NANOS + 250 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Applier applier;
+  private final Replicator replicator;
+  private final RejoinWait rejoinWait;
+  private final LinkHealth links;
+  private final RecentStall stall;
+  private final ReplicaContext.Stopwatch sinceCommitProgress;
+  private final ReplicaContext.Stopwatch sinceCommit;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceApplied;
+  private final ReplicaContext.Stopwatch sinceSample;
+
+  private boolean bootstrapComplete;
+  private long observedCommitIndex;
+  private long observedQuorumIndex;
+  private long sampledLastIndex;
+
+  LeaderHealth(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Replicator replicator,
+      Payload firstEntry) {
+    this.context = context;
+    this.local = local;
+    this.log = local.log();
+    this.applier = applier;
+    this.replicator = replicator;
+    links = new LinkHealth(context, local, replicator.createLinkBacklogs());
+    stall = new RecentStall(context);
+    rejoinWait = new RejoinWait(context, local, replicator, firstEntry);
+    sinceCommitProgress = context.startStopwatch();
+    sinceCommit = context.startStopwatch();
+    sinceStart = context.startStopwatch();
+    sinceApplied = context.startStopwatch();
+    sinceSample = context.startStopwatch();
+  }
+
+  LinkHealth getLinks() {
+    return links;
+  }
+
+  /** Returns why this leader cannot commit, or null if it can. */
+  @Nullable String findReasonToStepDown() {
+    stall.recordTick();
+    sampleLastIndex();
+    boolean committing =
+        log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex();
+    if (committing) {
+      sinceCommit.restart();
+    }
+    // Followers that are catching up are progress too.
+    long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
+    if (committing || quorumIndex != observedQuorumIndex || links.isAwaitingTransfer()) {
+      observedQuorumIndex = quorumIndex;
+      observedCommitIndex = log.getCommitIndex();
+      sinceCommitProgress.restart();
+    }
+    if (!(replicator.isEstablished() && isBootstrapComplete()) && rejoinWait.checkWaiting()) {
+      return null;
+    }
+    if (!replicator.hasQuorumContact(getReplyTimeoutNanos()) && !links.isAwaitingTransfer()) {
+      return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
+    }
+    if (hasLostWitnesses(WITNESS_TIMEOUT_NANOS)) {
+      return "too few peers reply for its commits to survive a rollback";
+    }
+    if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
+      return "the commit index has stopped at " + observedCommitIndex;
+    }
+    if (sinceSample.hasElapsed(stall.extendTimeout(MAX_COMMIT_LATENCY_NANOS))) {
+      return "the commit of index %d is late, and only its peers reach an election quorum"
+          .formatted(sampledLastIndex);
+    }
+    if (!isBootstrapComplete() && sinceStart.hasElapsed(Timeouts.COMMIT_STALL_TIMEOUT_NANOS)) {
+      return "an election quorum does not hold the first entry of a new cluster's leader";
+    }
+    return null;
+  }
+
+  /** Returns whether a replication quorum replies in time, but too few other replicas do. */
+  boolean lacksOnlyWitnesses() {
+    PeerTable peers = local.peers();
+    // The predecessor's last heartbeat can be from before it lost its own witnesses.
+    return hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)
+        && sinceStart.hasElapsed(2 * Timeouts.HEARTBEAT_INTERVAL_NANOS)
+        && isBootstrapComplete()
+        && 1
+                + peers.countPeers(
+                    peer -> peers.isConnected(peer) && replicator.getWitnesses().isWitness(peer))
+            >= log.getQuorums().replicationQuorum();
+  }
+
+  /** Witnesses that reply late, or whose disks are slow, only delay commits. */
+  private boolean hasLostWitnesses(long timeoutNanos) {
+    CommitWitnesses witnesses = replicator.getWitnesses();
+    PeerTable peers = local.peers();
+    return witnesses.getAgeNanos() >= stall.extendTimeout(timeoutNanos)
+        && 1 + peers.countPeers(peer -> peers.getRoundTripMicros(peer) != Observation.UNREACHABLE)
+            < witnesses.getQuorum();
+  }
+
+  /**
+   * Times the commit of one entry, but only while the peers alone have an election quorum. Late
+   * commits of a connected leader may come from the load, which a successor would have too.
+   */
+  private void sampleLastIndex() {
+    if (log.getCommitIndex() >= sampledLastIndex
+        || !hasBetterConnectedPeer()
+        || !local.peers().canElectWithoutThisReplica()) {
+      sampledLastIndex = log.getLastIndex();
+      sinceSample.restart();
+    }
+  }
+
+  private long getReplyTimeoutNanos() {
+    return stall.extendTimeout(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS);
+  }
+
+  /**
+   * Returns whether only a peer reaches an election quorum, and so has followers to choose from.
+   */
+  private boolean hasBetterConnectedPeer() {
+    PeerTable peers = local.peers();
+    return !peers.hasHealthyElectionQuorum()
+        && peers.hasConnectedPeer(Message.Heartbeat::electable);
+  }
+
+  /** Returns whether commits wait for followers that another leader could feed faster. */
+  boolean isLimitedByOwnDisk() {
+    return sinceCommit.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS)
+        && replicator.isReadingSlowly();
+  }
+
+  /**
+   * Returns whether this leader has long been unable to append, because it has yet to apply many
+   * committed entries. The longest log wins an election after a restart, however old its snapshot.
+   */
+  boolean isReplayingLog() {
+    if (log.getBytesAfter(applier.getAppliedIndex()) - log.getBytesAfter(log.getCommitIndex())
+        < context.getLimits().maxBacklogBytes()) {
+      sinceApplied.restart();
+    }
+    return sinceApplied.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  /**
+   * The first client entry waits until an election quorum are voters. Before that, a crash could
+   * leave a cluster that can neither elect a leader nor bootstrap again. They must also have
+   * consumed their permissions, or the survivors of lost disks could bootstrap an empty cluster.
+   */
+  boolean isBootstrapComplete() {
+    int electionQuorum = context.getMembership().getElectionQuorum();
+    PeerTable peers = local.peers();
+    bootstrapComplete =
+        bootstrapComplete
+            || Bootstrap.hasOwnClientEntries(log)
+            || (replicator.getIndexHeldBy(electionQuorum) >= replicator.getTakeoverIndex()
+                && 1 + peers.countConnectedPeers(heartbeat -> !heartbeat.bootstrapPermitted())
+                    >= electionQuorum);
+    return bootstrapComplete;
+  }
+}

@@ -1,0 +1,284 @@
+package io.sunlog.core.consensus.leader;
+
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
+
+import io.sunlog.core.admin.ReportedVersions;
+import io.sunlog.core.consensus.lease.Grantor;
+import io.sunlog.core.consensus.lease.LeaseHolder;
+import io.sunlog.core.consensus.replication.Replicator;
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One leadership, from the leader's first entry until its handoff or the end of its term. */
+final class Leadership {
+  private static final long REJOIN_REPEAT_INTERVAL_NANOS = 2000 * Timeouts.MILLISECOND;
+  private static final long SCHEDULING_INTERVAL_NANOS = 50 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ReplicatedLog log;
+  private final Applier applier;
+  private final Replicator replicator;
+  private final QuorumChanger quorumChanger;
+  private final Grantor grantor;
+  private final ReportedVersions versions;
+  private final AppendedBatches appendedBatches;
+  private final BatchSlicer slicer = new BatchSlicer();
+  private final ExecutionWindow executionWindow;
+  private final LeaderHealth health;
+  private final ReplicaContext.Stopwatch sinceScheduling;
+  private final ReplicaContext.Stopwatch[] sinceRejoin;
+
+  /** The scopes whose scheduled command is on its way to the log, with the time since it left. */
+  private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
+
+  private boolean schedulingDue;
+  private long lastScheduledIndex;
+  private long lastBudgetIndex;
+
+  /** The index of this leadership's last retention entry, or else of its first entry. */
+  private long lastRetentionEntryIndex;
+
+  /** The upper bound of the retention index: the last index with another kind of entry. */
+  private long maxRetentionIndex;
+
+  private Payload.ClusterVersion loggedVersion;
+
+  Leadership(
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Replicator replicator,
+      LeaseHolder holder,
+      Payload firstEntry) {
+    this.context = context;
+    this.local = local;
+    this.log = local.log();
+    this.applier = applier;
+    this.replicator = replicator;
+    quorumChanger = new QuorumChanger(context, log, replicator, applier);
+    grantor = new Grantor(context, local, applier, replicator, holder);
+    appendedBatches = new AppendedBatches(context.getReplicaCount());
+    executionWindow = new ExecutionWindow(context, local, applier);
+    health = new LeaderHealth(context, local, applier, replicator, firstEntry);
+    sinceScheduling = context.createStopwatch();
+    sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
+    Arrays.setAll(
+        sinceRejoin,
+        _ ->
+            firstEntry instanceof Payload.RejoinAll
+                ? context.startStopwatch()
+                : context.createStopwatch());
+    lastScheduledIndex = log.appendNew(replicator.getTerm(), firstEntry);
+    lastBudgetIndex = lastScheduledIndex;
+    lastRetentionEntryIndex = lastScheduledIndex;
+    maxRetentionIndex = lastScheduledIndex;
+    versions = new ReportedVersions(context, local, applier);
+    loggedVersion = versions.findLoggedVersion();
+    appendVersionIfRaised();
+  }
+
+  Replicator getReplicator() {
+    return replicator;
+  }
+
+  QuorumChanger getQuorumChanger() {
+    return quorumChanger;
+  }
+
+  Grantor getGrantor() {
+    return grantor;
+  }
+
+  LeaderHealth getHealth() {
+    return health;
+  }
+
+  /** Returns whether the applied policy has the changes that earlier leaders have logged. */
+  boolean isPolicyCurrent() {
+    return applier.getAppliedIndex() >= replicator.getTakeoverIndex();
+  }
+
+  long appendEntry(Payload payload) {
+    checkInvariant(replicator.isLeading(), "an entry follows the leader's handoff entry");
+    long index = log.appendNew(replicator.getTerm(), payload);
+    quorumChanger.observeEntry(index, payload);
+    return index;
+  }
+
+  /**
+   * Returns whether the cluster has formed, {@code w} has its minimum, and the log's backlog is
+   * within its bounds.
+   */
+  boolean acceptsCommands() {
+    return health.isBootstrapComplete()
+        && quorumChanger.isMinimumInForce()
+        && !isBacklogFull()
+        && !executionWindow.isFull();
+  }
+
+  /** Returns whether this leadership has recently appended all commands of {@code batch}. */
+  boolean hasAppended(CommandBatch batch) {
+    return appendedBatches.containsBatch(batch);
+  }
+
+  void appendBatch(CommandBatch batch, @Nullable IntentId intent) {
+    checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
+    long lastIndex = log.appendBatch(replicator.getTerm(), batch, intent);
+    appendedBatches.addBatch(batch);
+    if (batch.isScheduled()) {
+      lastScheduledIndex = lastIndex;
+      for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+        scheduledScopes.remove(batch.getScope(slot));
+      }
+    }
+  }
+
+  /**
+   * Appends the commands of {@code proposal} that the window admits, and returns it to {@code
+   * queue} if any remain.
+   */
+  void appendAdmittedCommands(Proposal proposal, ProposalQueue queue) {
+    CommandBatch batch = proposal.batch();
+    if (batch.isScheduled()) {
+      appendBatch(batch, null);
+      return;
+    }
+    checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
+
+    BatchSlicer.Slice slice = slicer.takeSlice(batch, executionWindow.countAdmittedCommands());
+    log.appendBatch(replicator.getTerm(), slice.commands(), null);
+    if (slice.last()) {
+      appendedBatches.addBatch(proposal.batch());
+    } else {
+      queue.restoreFirst(proposal);
+    }
+  }
+
+  /** The entries that the present flush applies make room for further proposals. */
+  void requestFlushAfterExecution() {
+    if (applier.hasWork()) {
+      context.requestFlushBy(context.getNowNanos());
+    }
+  }
+
+  /** Returns whether the cost of the recent commands makes proposals wait for seconds. */
+  boolean hasSlowCommands() {
+    return executionWindow.hasSlowCommands();
+  }
+
+  /** Appends or schedules the entries that the leader itself originates. */
+  void appendDueEntries() {
+    executionWindow.advanceTime();
+    if (isBacklogFull()) {
+      return;
+    }
+    appendVersionIfRaised();
+    appendBudgetIfChanged();
+    schedulingDue |=
+        applier.getAppliedIndex() >= lastScheduledIndex
+            && sinceScheduling.restartIfElapsed(SCHEDULING_INTERVAL_NANOS);
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL_NANOS)) {
+        appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));
+      }
+    }
+  }
+
+  /** A scheduled command passes through its scope's lease holder, like any other. */
+  void proposeDueCommands(ProposalQueue proposals) {
+    if (!schedulingDue) {
+      return;
+    }
+    schedulingDue = false;
+    scheduledScopes
+        .values()
+        .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS));
+    Set<Long> scopesInFlight = Set.copyOf(scheduledScopes.keySet());
+
+    applier.requestDueCommands(
+        log.getConfirmedLogTimeMillis(),
+        scopesInFlight,
+        dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
+  }
+
+  private void proposeCommands(
+      List<byte[]> dueCommands, Set<Long> scopesInFlight, ProposalQueue proposals) {
+    List<Payload.Command> commands = new ArrayList<>();
+    for (byte[] command : dueCommands) {
+      long scope = applier.getCommandScope(command);
+      if (!scopesInFlight.contains(scope)) {
+        scheduledScopes.put(scope, context.startStopwatch());
+        commands.add(new Payload.ScheduledCommand(command));
+      }
+    }
+    proposals.addCommands(commands, applier::getCommandScope);
+  }
+
+  private void appendVersionIfRaised() {
+    Payload.ClusterVersion next = versions.computeNextVersion(loggedVersion);
+    if (!loggedVersion.includesVersion(next)) {
+      loggedVersion = next;
+      long index = log.appendNew(replicator.getTerm(), next);
+      context.reportEvent(ProtocolEvent.CLUSTER_VERSION_APPENDED, next + " at index " + index);
+    }
+  }
+
+  /** The applied budget is the log's last once {@link #lastBudgetIndex} is applied. */
+  private void appendBudgetIfChanged() {
+    if (applier.getAppliedIndex() >= lastBudgetIndex) {
+      Payload.MemoryBudget next =
+          local.peers().getHeaps().findNextBudget(applier.getMemoryUse().budget());
+      if (next != null) {
+        lastBudgetIndex = appendEntry(next);
+      }
+    }
+  }
+
+  /** Raises the retention index to at most {@code firstIndex}. */
+  void appendRetentionIfRaised(long firstIndex) {
+    // If retention entries could expire each other, an idle log might never stop growing.
+    if (log.getLastIndex() > lastRetentionEntryIndex) {
+      maxRetentionIndex = log.getLastIndex();
+    }
+    long nextIndex = Math.min(firstIndex, maxRetentionIndex);
+    if (applier.getAppliedIndex() >= lastRetentionEntryIndex
+        && nextIndex > applier.getState().getRetentionIndex()) {
+      lastRetentionEntryIndex = appendEntry(new Payload.Retention(nextIndex));
+    }
+  }
+
+  /** The entry is appended once the learner is fed from the log, so that no snapshot hides it. */
+  private boolean needsRejoin(int peer) {
+    return replicator.isEstablished()
+        && local
+            .peers()
+            .isConnected(
+                peer,
+                heartbeat ->
+                    heartbeat.voterState() == VoterState.REJOIN_REQUIRED
+                        || heartbeat.voterState() == VoterState.UNVERIFIED)
+        && replicator.isReceivingLog(peer);
+  }
+
+  private boolean isBacklogFull() {
+    return local.disk().isBacklogFull()
+        || log.getBytesAfter(applier.getAppliedIndex()) >= context.getLimits().maxBacklogBytes();
+  }
+}

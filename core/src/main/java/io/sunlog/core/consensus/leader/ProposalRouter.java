@@ -1,0 +1,252 @@
+package io.sunlog.core.consensus.leader;
+
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
+
+import io.sunlog.core.consensus.lease.LeaseHolder;
+import io.sunlog.core.consensus.replication.Pacing;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.statemachine.StateMachine;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves each batch toward the log: through its scopes' lease holder, if there is one, and then to
+ * the leader. Only the leader's view of the grants matters for safety. A batch whose scopes belong
+ * to different grants is split.
+ */
+final class ProposalRouter {
+  private static final long NO_GRANT = 0;
+  private static final long ALL_GRANTS = -1;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final LeaseHolder holder;
+  private final ProposalQueue incoming;
+
+  /** Batches that wait for a grant's entry or revocation, without delaying any other. */
+  private final ProposalQueue deferred;
+
+  private final ProposalQueue[] outgoing;
+  private final ReplicaContext.Stopwatch[] sinceSend;
+  private final ReplicaContext.Stopwatch sinceRetry;
+  private final ReplicaContext.Stopwatch sinceForwardByLeader;
+  private long observedChangeCount;
+
+  ProposalRouter(ReplicaContext context, LocalState local, LeaseHolder holder) {
+    this.context = context;
+    this.local = local;
+    this.holder = holder;
+    incoming = new ProposalQueue(context);
+    deferred = new ProposalQueue(context);
+    outgoing = new ProposalQueue[context.getReplicaCount()];
+    Arrays.setAll(outgoing, _ -> new ProposalQueue(context));
+    sinceSend = new ReplicaContext.Stopwatch[outgoing.length];
+    Arrays.setAll(sinceSend, _ -> context.createStopwatch());
+    sinceRetry = context.createStopwatch();
+    sinceForwardByLeader = context.createStopwatch();
+  }
+
+  ProposalQueue getIncoming() {
+    return incoming;
+  }
+
+  /**
+   * Notes {@code proposal} from the leader. Unless it is for a holder, the leader has handed off to
+   * this replica, and the proposal has overtaken a handoff entry that passes through a relay.
+   */
+  void recordProposalFromLeader(Proposal proposal) {
+    IntentId intent = proposal.intent();
+    if (intent == null || isRegistered(intent)) {
+      sinceForwardByLeader.restart();
+    }
+  }
+
+  /** Appends the queued batches, or routes them to their holders, while the log has room. */
+  void appendProposals(Leadership leadership) {
+    requeueProposals();
+    if (leadership.hasSlowCommands()) {
+      incoming.reorderIfDelayed();
+    }
+    while (!incoming.isEmpty() && leadership.acceptsCommands()) {
+      appendOrRoute(incoming.removeFirst(), leadership);
+    }
+    if (!incoming.isEmpty()) {
+      leadership.requestFlushAfterExecution();
+    }
+  }
+
+  /** Routes the queued batches on a replica that does not lead. */
+  void forwardProposals() {
+    requeueProposals();
+    while (!incoming.isEmpty()
+        && !local.terms().holdsProposals()
+        && sinceForwardByLeader.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      forwardProposal(incoming.removeFirst());
+    }
+  }
+
+  void sendProposals() {
+    for (int peer = 0; peer < outgoing.length; peer++) {
+      if (!outgoing[peer].isEmpty()
+          && sinceSend[peer].hasElapsedOrRequestFlush(
+              Pacing.computeProposalIntervalNanos(context, local.peers(), peer))) {
+        sinceSend[peer].restart();
+        outgoing[peer].sendTo(peer);
+      }
+    }
+  }
+
+  private void requeueProposals() {
+
+    holder.resendIntents(incoming::addProposal);
+    long changeCount = local.log().getGrants().getChangeCount();
+    if (sinceRetry.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)
+        || changeCount != observedChangeCount) {
+      observedChangeCount = changeCount;
+      while (!deferred.isEmpty()) {
+        incoming.addProposal(deferred.removeFirst());
+      }
+    }
+  }
+
+  private void appendOrRoute(Proposal proposal, Leadership leadership) {
+    CommandBatch batch = proposal.batch();
+    Grant grant = findGrant(batch.getScope(0));
+    IntentId intent = proposal.intent();
+    if (grant != null
+        && intent != null
+        && isRegistered(intent)
+        && intent.grant().equals(grant.getPosition())) {
+      // The holder drops every intent up to the last one that it applies.
+      if (intent.number() > grant.getLastIntentNumber()) {
+        checkInvariant(
+            !needsSplit(batch),
+            "intent %d has a scope outside grant %d",
+            intent.number(),
+            grant.getIndex());
+        leadership.appendBatch(batch, intent);
+      }
+    } else if (!leadership.hasAppended(batch)) {
+      appendOrRouteUnregistered(proposal, grant, leadership);
+    }
+  }
+
+  /** {@code grant} is that of the first scope of {@code proposal}. */
+  private void appendOrRouteUnregistered(
+      Proposal proposal, @Nullable Grant grant, Leadership leadership) {
+    if (needsSplit(proposal.batch())) {
+      splitProposal(proposal).forEach(part -> appendOrRoute(part, leadership));
+    } else if (hasGlobalCommand(proposal.batch())
+        && !leadership.getGrantor().admitGlobalCommand()) {
+      deferred.addProposal(proposal);
+    } else if (grant == null) {
+      leadership.appendAdmittedCommands(proposal, incoming);
+    } else if (!grant.isActive()) {
+      // Its gateway sent it before receiving the grant, and a detour would double its latency.
+      leadership.appendAdmittedCommands(proposal, incoming);
+    } else if (holder.isOwnGrant(grant)) {
+      registerIntent(grant, proposal);
+    } else if (leadership.getGrantor().isRevoking(grant) || !holder.canReachHolder(grant)) {
+      deferred.addProposal(proposal);
+    } else {
+      sendToHolder(grant, proposal);
+    }
+  }
+
+  private void forwardProposal(Proposal proposal) {
+    IntentId intent = proposal.intent();
+    if (intent != null && isRegistered(intent)) {
+      sendToLeader(proposal.batch(), intent, proposal.hopCount());
+      return;
+    }
+    Grant grant = findGrant(proposal.batch().getScope(0));
+    if (intent != null
+        && intent.grant().term() == local.terms().getTerm()
+        && intent.grant().index() > local.log().getLastIndex()) {
+      deferred.addProposal(proposal);
+    } else if (needsSplit(proposal.batch())) {
+      splitProposal(proposal).forEach(this::forwardProposal);
+    } else if (grant != null && holder.isOwnGrant(grant)) {
+      registerIntent(grant, proposal);
+    } else if (grant != null && proposal.hopCount() == 0 && holder.canReachHolder(grant)) {
+      sendToHolder(grant, proposal);
+    } else {
+      sendToLeader(proposal.batch(), null, proposal.hopCount());
+    }
+  }
+
+  private static boolean hasGlobalCommand(CommandBatch batch) {
+    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+      if (batch.getScope(slot) == StateMachine.GLOBAL_SCOPE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isRegistered(IntentId intent) {
+    return intent.number() != IntentId.UNREGISTERED;
+  }
+
+  private @Nullable Grant findGrant(long scope) {
+    return local.log().getGrants().findByScope(local.terms().getTerm(), scope);
+  }
+
+  private long findGrantIndex(long scope) {
+    if (scope == StateMachine.GLOBAL_SCOPE) {
+      return ALL_GRANTS;
+    }
+    Grant grant = findGrant(scope);
+    return grant == null ? NO_GRANT : grant.getIndex();
+  }
+
+  private boolean needsSplit(CommandBatch batch) {
+    if (local.log().getGrants().getGrants(local.terms().getTerm()).isEmpty()) {
+      return false;
+    }
+    long firstGrantIndex = findGrantIndex(batch.getScope(0));
+    for (int slot = 1; slot < batch.getScopeCount(); slot++) {
+      if (findGrantIndex(batch.getScope(slot)) != firstGrantIndex) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An intent covers a whole batch, so the parts have none. */
+  private List<Proposal> splitProposal(Proposal proposal) {
+    return proposal.batch().split(this::findGrantIndex).stream()
+        .map(part -> new Proposal(part, null, proposal.hopCount()))
+        .toList();
+  }
+
+  /** The intent joins the queue behind any earlier one, as the leader needs them in order. */
+  private void registerIntent(Grant grant, Proposal proposal) {
+    Proposal registered = holder.registerIntent(grant, proposal.batch());
+    if (registered != null) {
+      incoming.addProposal(registered);
+    }
+  }
+
+  private void sendToHolder(Grant grant, Proposal proposal) {
+    IntentId request = new IntentId(grant.getPosition(), IntentId.UNREGISTERED);
+    outgoing[grant.getHolder()].addProposal(
+        new Proposal(proposal.batch(), request, proposal.hopCount() + 1));
+  }
+
+  /** Drops {@code batch} if no leader is known. */
+  private void sendToLeader(CommandBatch batch, @Nullable IntentId intent, int hopCount) {
+    int leader = local.terms().getExpectedLeader();
+    if (leader != Membership.NO_REPLICA) {
+      outgoing[leader].addProposal(new Proposal(batch, intent, hopCount + 1));
+    }
+  }
+}

@@ -1,0 +1,454 @@
+package io.sunlog.core.execution;
+
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
+
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.execution.machine.CallbackQueue;
+import io.sunlog.core.execution.machine.ExecutionState;
+import io.sunlog.core.execution.machine.ExecutionTimer;
+import io.sunlog.core.execution.machine.OperatorState;
+import io.sunlog.core.execution.machine.StateExecutor;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.log.ChangeResult;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.LogPrefix;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.memory.MemoryUse;
+import io.sunlog.core.model.request.PendingResults;
+import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.model.request.ResultSink;
+import io.sunlog.core.model.support.ByteCounter;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.FeedWriter;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.peer.LogTimeBounds;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues committed entries and other work for the {@link StateExecutor}, and publishes each entry
+ * once that has applied it: to the applied index, grants and policy, and to the change feed.
+ */
+public final class Applier {
+  /** Bounds the time for which a backlog delays reads, or the protocol thread if it runs there. */
+  private static final int MAX_QUEUED_INDEX_COUNT = 4096;
+
+  /**
+   * A result's size is unknown until its command has committed. At this size of results a feed
+   * record ends, and execution is suspended until the feed has room. Replicas exchange whole
+   * records, so all must use the same value.
+   */
+  private static final int MAX_RESULT_BYTES = 8 << 20;
+
+  /** Connects the applier with the rest of the replica, on the protocol thread. */
+  public interface Listener {
+    /** Returns what takes the outcomes of the commands of {@code entry}, or null. */
+    default @Nullable PendingResults findResults(LogEntry entry) {
+      return null;
+    }
+
+    /** Observes an applied entry that has no commands. */
+    default void handleProtocolEntry(LogEntry entry, Payload payload) {}
+
+    /** Observes the {@code result} of {@code change}, the payload of the entry at {@code index}. */
+    default void handleChangeResult(
+        long index, Payload.OperatorChange change, ChangeResult result) {}
+  }
+
+  /** Applies {@code entries}, in several runs if a slice ends or their results are large. */
+  private final class EntryTask implements ExecutionQueue.Task {
+    private final List<LogEntry> entries;
+    private final List<@Nullable PendingResults> recipients;
+    private List<FeedRecord> records = new ArrayList<>();
+    private int appliedCount;
+    private int publishedCount;
+    private long durationNanos;
+
+    EntryTask(List<LogEntry> entries, List<@Nullable PendingResults> recipients) {
+      this.entries = entries;
+      this.recipients = recipients;
+    }
+
+    @Override
+    public void runTask(boolean inBackground) {
+      ExecutionTimer timer = queue.getTimer();
+      long startNanos = timer.readNanos();
+      while (isInterrupted() && resultBytesSinceSuspension < MAX_RESULT_BYTES) {
+        LogEntry entry = entries.get(appliedCount);
+        FeedRecord record =
+            executor.applyEntry(entry, recipients.get(appliedCount), timer, MAX_RESULT_BYTES);
+        if (record == null) {
+          break;
+        }
+        records.add(record);
+        resultBytesSinceSuspension += record.results().length;
+        if (record.entry().getLastIndex() == entry.getLastIndex()) {
+          appliedCount++;
+        }
+      }
+      durationNanos += timer.readNanos() - startNanos;
+      if (resultBytesSinceSuspension >= MAX_RESULT_BYTES) {
+        resultBytesSinceSuspension = 0;
+        queuePublication();
+        queue.suspendTasks();
+      } else if (!isInterrupted()) {
+        queuePublication();
+      }
+    }
+
+    @Override
+    public boolean isInterrupted() {
+      return appliedCount < entries.size();
+    }
+
+    private void queuePublication() {
+      List<LogEntry> newEntries = entries.subList(publishedCount, appliedCount);
+      List<FeedRecord> newRecords = records;
+      long newDurationNanos = durationNanos;
+      MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
+      OperatorState newOperatorState = executor.getState().getOperatorState();
+      publishedCount = appliedCount;
+      records = new ArrayList<>();
+      durationNanos = 0;
+      callbacks.addCallback(
+          () -> {
+            costs.recordExecution(
+                newRecords.getLast().entry().getLastIndex()
+                    - newRecords.getFirst().entry().getFirstIndex()
+                    + 1,
+                newDurationNanos);
+            setOperatorState(newOperatorState);
+            publishRecords(newEntries, newRecords, newMemoryUse);
+            costs.finishRound(state.getIndex());
+          });
+    }
+  }
+
+  private final ReplicaContext context;
+  private final ReplicatedLog log;
+  private final FeedWriter feed;
+  private final Listener listener;
+  private final ByteCounter protocolSinkBytes = new ByteCounter();
+  private final CallbackQueue callbacks = new CallbackQueue();
+  private final ExecutionQueue queue;
+  private final QueryScheduler queries;
+  private final CommandCosts costs;
+
+  /** Only tasks of {@link #queue} may use it. */
+  private final StateExecutor executor;
+
+  /** An empty instance, which computes scopes on the protocol thread. */
+  private final StateMachine scopeMachine;
+
+  private final Payload.ClusterVersion supportedVersion;
+
+  /** Only tasks of {@link #queue} may use it. */
+  private long resultBytesSinceSuspension;
+
+  private AppliedState state;
+  private LogPosition queuedPosition;
+  private OperatorState operatorState;
+  private TuningPolicy policy;
+  private MemoryUse memoryUse;
+  private long appliedBytes;
+  private @Nullable Runnable deferredAction;
+
+  public Applier(
+      ReplicaContext context,
+      LocalState local,
+      AppliedState state,
+      StateMachine scopeMachine,
+      BatchExecutor batchExecutor,
+      Listener listener) {
+    this.context = context;
+    this.log = local.log();
+    this.feed = local.disk().getFeed();
+    this.state = state;
+    this.scopeMachine = scopeMachine;
+    supportedVersion = Payload.ClusterVersion.getSupported(scopeMachine);
+    this.listener = listener;
+    LogPrefix prefix = state.getPrefix();
+    queuedPosition = prefix.position();
+    memoryUse = state.getExecutionState().measureMemoryUse();
+    operatorState = state.getExecutionState().getOperatorState();
+    policy = operatorState.overridePolicy(context.getConfiguredPolicy());
+    executor = new StateExecutor(state.getExecutionState(), prefix, callbacks);
+    ExecutionTimer timer = new ExecutionTimer(batchExecutor.getClock());
+    queue = new ExecutionQueue(context, batchExecutor, callbacks, timer);
+    costs = new CommandCosts(context, timer.hasClock());
+    LogTimeBounds logTimes = local.peers().getLogTimes();
+    queries =
+        new QueryScheduler(
+            context,
+            queue,
+            executor,
+            callbacks,
+            () ->
+                logTimes.getUpperBoundMillis(
+                    local.log().getLogTimeMillis(), context.getNowNanos()));
+  }
+
+  public AppliedState getState() {
+    return state;
+  }
+
+  public QueryScheduler getQueries() {
+    return queries;
+  }
+
+  public CommandCosts getCosts() {
+    return costs;
+  }
+
+  public long getAppliedIndex() {
+    return state.getIndex();
+  }
+
+  /** Returns the last entry that is applied before any work that is queued now. */
+  public LogPosition getQueuedPosition() {
+    return queuedPosition;
+  }
+
+  public OperatorState getOperatorState() {
+    return operatorState;
+  }
+
+  /** Returns the applied log's cluster-wide settings, with this replica's lease settings. */
+  public TuningPolicy getPolicy() {
+    return policy;
+  }
+
+  /** Returns the size of all entries that this start of the replica has applied. */
+  public long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  /** Returns the state's size and budget at the applied index. */
+  public MemoryUse getMemoryUse() {
+    return memoryUse;
+  }
+
+  /** Returns the highest versions that this replica's code implements. */
+  public Payload.ClusterVersion getSupportedVersion() {
+    return supportedVersion;
+  }
+
+  /** Returns an instance for the calls that need no state. */
+  public StateMachine getEmptyStateMachine() {
+    return scopeMachine;
+  }
+
+  public long getCommandScope(byte[] command) {
+    return scopeMachine.getCommandScope(command);
+  }
+
+  public long getQueryScope(byte[] query) {
+    return scopeMachine.getQueryScope(query);
+  }
+
+  /** Returns a sink that passes answers to {@code consumer} during a flush, and may omit some. */
+  public ResultSink createProtocolSink(Consumer<ResultBatch> consumer) {
+    return new ProtocolSink(callbacks, protocolSinkBytes, consumer);
+  }
+
+  /** Passes a snapshot to {@code callback}, while its index is the applied index. */
+  public void captureSnapshot(Consumer<Snapshot> callback) {
+    queue.addTask(
+        _ -> {
+          long index = executor.getIndex();
+          ExecutionState.Capture capture = executor.getState().captureSnapshot();
+          callbacks.addCallback(
+              () -> {
+                checkInvariant(
+                    index == state.getIndex(),
+                    "a capture at index %d is published at %d",
+                    index,
+                    state.getIndex());
+                callback.accept(state.createSnapshot(capture));
+              });
+        });
+  }
+
+  /** Passes the commands that are due at {@code logTimeMillis}, if any, to {@code callback}. */
+  public void requestDueCommands(
+      long logTimeMillis, Set<Long> pendingScopes, Consumer<List<byte[]>> callback) {
+    queue.addTask(
+        _ -> {
+          List<byte[]> commands = executor.getState().getDueCommands(logTimeMillis, pendingScopes);
+          if (!commands.isEmpty()) {
+            callbacks.addCallback(
+                () -> {
+                  callback.accept(commands);
+                  context.requestFlushBy(context.getNowNanos());
+                });
+          }
+        });
+  }
+
+  /**
+   * Waits for the started work, and captures the state machine with the present log time. It
+   * publishes nothing.
+   */
+  public StateImage captureStateMachine() {
+    queue.awaitStartedTasks();
+    return executor
+        .captureStateMachine()
+        .withLostIndexes(state.getLostIndexes())
+        .advanceLogTime(log.getLogTimeMillis());
+  }
+
+  /** Returns whether another flush would queue or resume an entry, or run a deferred action. */
+  public boolean hasWork() {
+    return (queue.isSuspended()
+            || deferredAction != null
+            || queuedPosition.index() < getQueueLimit())
+        && !feed.isBacklogFull();
+  }
+
+  /** Returns whether the committed entries that have yet to be applied are at their bound. */
+  public boolean isBacklogFull() {
+    return log.getBytesAfter(state.getIndex()) - log.getBytesAfter(log.getCommitIndex())
+        >= 2L * context.getLimits().maxBacklogBytes();
+  }
+
+  /** Publishes the work that has been done in the background. */
+  public void pollBackgroundWork() {
+    queue.pollTasks();
+    Runnable action = deferredAction;
+    if (action != null && !queue.isSuspended()) {
+      deferredAction = null;
+      runAfterQueuedWork(action);
+    }
+  }
+
+  /**
+   * Runs {@code action} once the queued work is done: now, or in a later {@link
+   * #pollBackgroundWork} if large results must wait for the feed. No entry is queued meanwhile.
+   */
+  public void runAfterQueuedWork(Runnable action) {
+    checkInvariant(deferredAction == null, "another action awaits the queued work");
+    runUntilSuspension();
+    if (queue.isSuspended()) {
+      deferredAction = action;
+    } else {
+      action.run();
+    }
+  }
+
+  /** Starts applying the next committed entries. */
+  public void applyCommitted() {
+    costs.startRound(state.getIndex(), log.getLastIndex());
+    if (!hasWork()) {
+      return;
+    }
+    if (queue.isSuspended()) {
+      costs.recordFeedWait(queue.getSuspensionNanos());
+      queue.resumeTasks();
+    } else {
+      startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));
+    }
+  }
+
+  /** Starts the work that has been queued since {@link #applyCommitted}. */
+  public void executeQueuedWork() {
+    queue.startTasks();
+  }
+
+  /** Applies the first entries of a new index range, after all committed ones. */
+  public void applyRecoveryEntries(List<LogEntry> entries) {
+    startEntries(entries);
+    finishQueuedWork();
+  }
+
+  /**
+   * Replaces the state with that of a snapshot, unless that would move it backwards. Call it
+   * through {@link #runAfterQueuedWork}, which bounds the queued entries' results.
+   */
+  public void installState(AppliedState installed) {
+    finishQueuedWork();
+    if (installed.getIndex() > state.getIndex()) {
+      LogPrefix prefix = installed.getPrefix();
+      log.acceptSnapshot(prefix);
+      state = installed;
+      queuedPosition = prefix.position();
+      memoryUse = state.getExecutionState().measureMemoryUse();
+      setOperatorState(state.getExecutionState().getOperatorState());
+      queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
+    }
+  }
+
+  /** Queues {@code task}, which gets the state that is current when it runs. */
+  void addTask(Consumer<ExecutionState> task) {
+    queue.addTask(_ -> task.accept(executor.getState()));
+  }
+
+  private long getQueueLimit() {
+    return Math.min(log.getCommitIndex(), state.getIndex() + MAX_QUEUED_INDEX_COUNT);
+  }
+
+  private void runUntilSuspension() {
+    queue.startTasks();
+    queue.awaitStartedTasks();
+    queue.pollTasks();
+  }
+
+  private void finishQueuedWork() {
+    runUntilSuspension();
+    while (queue.isSuspended()) {
+      queue.resumeTasks();
+      queue.awaitStartedTasks();
+      queue.pollTasks();
+    }
+  }
+
+  private void startEntries(List<LogEntry> entries) {
+    List<@Nullable PendingResults> recipients = new ArrayList<>(entries.size());
+    for (LogEntry entry : entries) {
+      recipients.add(entry.hasCommands() ? listener.findResults(entry) : null);
+    }
+    queuedPosition = entries.getLast().getPosition();
+    queue.addTask(new EntryTask(entries, recipients));
+    queue.startTasks();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An entry that changes the state replaces the instance.
+  private void setOperatorState(OperatorState next) {
+    if (next != operatorState) {
+      operatorState = next;
+      policy = next.overridePolicy(context.getConfiguredPolicy());
+    }
+  }
+
+  /** {@code entries} are those that end in {@code records}. */
+  private void publishRecords(
+      List<LogEntry> entries, List<FeedRecord> records, MemoryUse newMemoryUse) {
+    for (LogEntry entry : entries) {
+      Payload payload = entry.hasCommands() ? null : entry.decodePayload();
+      state.observeEntry(entry, payload);
+      if (payload != null) {
+        listener.handleProtocolEntry(entry, payload);
+      }
+    }
+    for (FeedRecord record : records) {
+      appliedBytes += record.entry().getEncoded().length;
+      if (!record.entry().hasCommands()
+          && record.entry().decodePayload() instanceof Payload.OperatorChange change) {
+        byte[] result = record.expandCommands().getFirst().result();
+        listener.handleChangeResult(
+            record.entry().getIndex(), change, ChangeResult.decodeResult(result));
+      }
+    }
+    memoryUse = newMemoryUse;
+    feed.appendRecords(records);
+  }
+}

@@ -1,0 +1,94 @@
+package io.sunlog.core.execution.machine;
+
+import io.sunlog.statemachine.StateMachine;
+import java.util.Arrays;
+import java.util.concurrent.locks.AbstractQueuedSynchronizer;
+
+/** The locks, striped by scope, that let other threads query a state while commands change it. */
+final class ScopeLocks {
+  /** The {@link Stripe#lastIndex} of a stripe whose last command has thrown an exception. */
+  static final long INCOMPLETE = -1;
+
+  private static final int CONCURRENT_STRIPE_COUNT = 64;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /**
+   * The lock that guards the state and the pending commands of its scopes. It is not reentrant. A
+   * monitor that has once been contended would cost a table lookup at each later use.
+   */
+  @SuppressWarnings("serial") // It is never serialized.
+  static final class Stripe extends AbstractQueuedSynchronizer {
+    /** About 20 microseconds, which is less than sleeping and being woken costs. */
+    private static final int MAX_SPIN_COUNT = 1000;
+
+    final int number;
+
+    /** The index of the last command that was applied to one of its scopes, or 0. */
+    long lastIndex;
+
+    Stripe(int number) {
+      this.number = number;
+    }
+
+    void acquireLock() {
+      for (int spinCount = 0; spinCount < MAX_SPIN_COUNT; spinCount++) {
+        if ((spinCount == 0 || getState() == 0) && tryAcquire(1)) {
+          return;
+        }
+        Thread.onSpinWait();
+      }
+      acquire(1);
+    }
+
+    void releaseLock() {
+      release(1);
+    }
+
+    @Override
+    protected boolean tryAcquire(int count) {
+      return compareAndSetState(0, 1);
+    }
+
+    @Override
+    protected boolean tryRelease(int count) {
+      setState(0);
+      return true;
+    }
+  }
+
+  private final Stripe[] stripes;
+  private final Stripe[][] singleStripes;
+
+  ScopeLocks(StateMachine stateMachine) {
+    stripes = new Stripe[stateMachine.supportsConcurrentQueries() ? CONCURRENT_STRIPE_COUNT : 1];
+    Arrays.setAll(stripes, Stripe::new);
+    singleStripes =
+        Arrays.stream(stripes).map(stripe -> new Stripe[] {stripe}).toArray(Stripe[][]::new);
+  }
+
+  int getStripeCount() {
+    return stripes.length;
+  }
+
+  /** Locks all stripes whose queries a command of {@code scope} can affect, and returns them. */
+  Stripe[] lockForCommand(long scope) {
+    Stripe[] locked =
+        scope == StateMachine.GLOBAL_SCOPE ? stripes : singleStripes[getStripe(scope).number];
+    for (Stripe stripe : locked) {
+      stripe.acquireLock();
+    }
+    return locked;
+  }
+
+  /** Unlocks the stripes of the command at {@code index}, which may be {@link #INCOMPLETE}. */
+  static void unlockAfterCommand(Stripe[] locked, long index) {
+    for (Stripe stripe : locked) {
+      stripe.lastIndex = index;
+      stripe.releaseLock();
+    }
+  }
+
+  Stripe getStripe(long scope) {
+    return stripes[(int) ((scope * HASH_MULTIPLIER) >>> Integer.SIZE) & (stripes.length - 1)];
+  }
+}

@@ -1,0 +1,264 @@
+package io.sunlog.core.execution.session;
+
+import io.sunlog.core.model.log.ClientId;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's recent results. They are encoded in one array, as in a snapshot, so that a write
+ * leaves no object for the collector to trace. A session that a snapshot has captured is never
+ * modified.
+ */
+final class Session {
+  /** The memory of a result besides its bytes. It is part of the replicated eviction rule. */
+  private static final int RESULT_OVERHEAD_BYTES = 64;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  // The offsets in a record. The result's bytes follow the header.
+  private static final int SEQUENCE = 0;
+  private static final int COMMAND_HASH = 8;
+  private static final int INDEX = 16;
+  private static final int LENGTH = 24;
+  private static final int HEADER_BYTES = 28;
+
+  /** Two or three usual records. */
+  private static final int SPARE_BYTES = 96;
+
+  /** What executing one command at {@code index} returned. */
+  record Result(long sequence, long commandHash, long index, byte[] bytes) {}
+
+  private final long issueIndex;
+  private final long randomBits;
+
+  /** The number of the table's captures before this object was created. */
+  private final long captureCount;
+
+  /** The index of the client's last entry, which orders evictions. */
+  private long lastUsedIndex;
+
+  /** A lower sequence is never executed. */
+  private long firstKeptSequence = 1;
+
+  /** In [{@link #startOffset}, {@link #endOffset}), in increasing order of sequence. */
+  private byte[] records;
+
+  private int startOffset;
+  private int endOffset;
+  private int resultCount;
+
+  /** The sequence of the last result, or 0. */
+  private long lastSequence;
+
+  /** Where the last search ended, or 0. Resent and reordered writes come in ascending runs. */
+  private int searchOffset;
+
+  Session(ClientId clientId, long captureCount) {
+    this(clientId.issueIndex(), clientId.randomBits(), captureCount, new byte[SPARE_BYTES]);
+  }
+
+  private Session(long issueIndex, long randomBits, long captureCount, byte[] records) {
+    this.issueIndex = issueIndex;
+    this.randomBits = randomBits;
+    this.captureCount = captureCount;
+    this.records = records;
+  }
+
+  Session copySession(long newCaptureCount) {
+    Session copy = new Session(issueIndex, randomBits, newCaptureCount, copyRecords(0));
+    copy.lastUsedIndex = lastUsedIndex;
+    copy.firstKeptSequence = firstKeptSequence;
+    copy.endOffset = getUsedBytes();
+    copy.resultCount = resultCount;
+    copy.lastSequence = lastSequence;
+    return copy;
+  }
+
+  ClientId getClientId() {
+    return new ClientId(issueIndex, randomBits);
+  }
+
+  long getCaptureCount() {
+    return captureCount;
+  }
+
+  long getLastUsedIndex() {
+    return lastUsedIndex;
+  }
+
+  void setLastUsedIndex(long index) {
+    lastUsedIndex = index;
+  }
+
+  long getFirstKeptSequence() {
+    return firstKeptSequence;
+  }
+
+  long getResultBytes() {
+    return getUsedBytes() + (long) resultCount * (RESULT_OVERHEAD_BYTES - HEADER_BYTES);
+  }
+
+  /** Reads the memory that {@link #addResult} changes, and returns an arbitrary value. */
+  long prefetchResults() {
+    return captureCount + lastSequence + records[records.length / 2];
+  }
+
+  @Nullable Result findResult(long sequence) {
+    int offset = findOffset(sequence);
+    if (offset == endOffset || getLong(offset + SEQUENCE) != sequence) {
+      return null;
+    }
+    return new Result(
+        sequence,
+        getLong(offset + COMMAND_HASH),
+        getLong(offset + INDEX),
+        Arrays.copyOfRange(records, offset + HEADER_BYTES, getNextOffset(offset)));
+  }
+
+  /** Adds {@code result}, and drops those below {@code minSequence}, which does not exceed it. */
+  void addResult(Result result, long minSequence) {
+    if (minSequence > firstKeptSequence) {
+      while (resultCount > 0 && getLong(startOffset + SEQUENCE) < minSequence) {
+        dropFirstResult();
+      }
+      firstKeptSequence = minSequence;
+    }
+    insertResult(result);
+    releaseExcessCapacity();
+  }
+
+  /** Returns the index of the result with the lowest sequence, or {@link Long#MAX_VALUE}. */
+  long getFirstResultIndex() {
+    return resultCount == 0 ? Long.MAX_VALUE : getLong(startOffset + INDEX);
+  }
+
+  /** Drops the leading results that were executed up to {@code index}. */
+  void dropResultsThrough(long index) {
+    while (resultCount > 0 && getLong(startOffset + INDEX) <= index) {
+      firstKeptSequence = getLong(startOffset + SEQUENCE) + 1;
+      dropFirstResult();
+    }
+    releaseExcessCapacity();
+  }
+
+  void writeTo(DataOutputStream output) throws IOException {
+    output.writeLong(issueIndex);
+    output.writeLong(randomBits);
+    output.writeLong(lastUsedIndex);
+    output.writeLong(firstKeptSequence);
+    output.writeInt(resultCount);
+    output.write(records, startOffset, getUsedBytes());
+  }
+
+  /** Reads a session of a table that has not been captured. */
+  static Session readFrom(DataInputStream input) throws IOException {
+    Session session = new Session(new ClientId(input.readLong(), input.readLong()), 0);
+    session.lastUsedIndex = input.readLong();
+    session.firstKeptSequence = input.readLong();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      session.insertResult(
+          new Result(
+              input.readLong(),
+              input.readLong(),
+              input.readLong(),
+              input.readNBytes(input.readInt())));
+    }
+    return session;
+  }
+
+  private void insertResult(Result result) {
+    int length = result.bytes().length;
+    int recordBytes = HEADER_BYTES + length;
+    reserveBytes(recordBytes);
+    int offset = findOffset(result.sequence());
+    if (offset < endOffset) {
+      System.arraycopy(records, offset, records, offset + recordBytes, endOffset - offset);
+    }
+    LONGS.set(records, offset + SEQUENCE, result.sequence());
+    LONGS.set(records, offset + COMMAND_HASH, result.commandHash());
+    LONGS.set(records, offset + INDEX, result.index());
+    INTS.set(records, offset + LENGTH, length);
+    System.arraycopy(result.bytes(), 0, records, offset + HEADER_BYTES, length);
+    endOffset += recordBytes;
+    resultCount++;
+    lastSequence = Math.max(lastSequence, result.sequence());
+  }
+
+  private void dropFirstResult() {
+    startOffset = getNextOffset(startOffset);
+    if (--resultCount == 0) {
+      lastSequence = 0;
+      resetOffsets();
+    }
+  }
+
+  /** Each move leaves a part of the array free, so that its cost is amortized. */
+  private void reserveBytes(int addedBytes) {
+    if (addedBytes <= records.length - endOffset) {
+      return;
+    }
+    if (getUsedBytes() + getUsedBytes() / 8 + addedBytes <= records.length) {
+      System.arraycopy(records, startOffset, records, 0, getUsedBytes());
+    } else {
+      records = copyRecords(addedBytes);
+    }
+    resetOffsets();
+  }
+
+  private void releaseExcessCapacity() {
+    if (records.length > getResultBytes() + getUsedBytes() / 3 + SPARE_BYTES) {
+      records = copyRecords(0);
+      resetOffsets();
+    }
+  }
+
+  private byte[] copyRecords(int addedBytes) {
+    byte[] copy = new byte[getUsedBytes() + getUsedBytes() / 4 + Math.max(addedBytes, SPARE_BYTES)];
+    System.arraycopy(records, startOffset, copy, 0, getUsedBytes());
+    return copy;
+  }
+
+  /** Records that the results now start at offset 0. */
+  private void resetOffsets() {
+    endOffset = getUsedBytes();
+    startOffset = 0;
+    searchOffset = 0;
+  }
+
+  private int getUsedBytes() {
+    return endOffset - startOffset;
+  }
+
+  private long getLong(int offset) {
+    return (long) LONGS.get(records, offset);
+  }
+
+  private int getNextOffset(int offset) {
+    return offset + HEADER_BYTES + (int) INTS.get(records, offset + LENGTH);
+  }
+
+  /** Returns the offset of the first result whose sequence is at least {@code sequence}. */
+  private int findOffset(long sequence) {
+    if (sequence > lastSequence) {
+      return endOffset;
+    }
+    int offset = Math.max(searchOffset, startOffset);
+    if (offset == endOffset || getLong(offset + SEQUENCE) > sequence) {
+      offset = startOffset;
+    }
+    while (offset < endOffset && getLong(offset + SEQUENCE) < sequence) {
+      offset = getNextOffset(offset);
+    }
+    searchOffset = offset;
+    return offset;
+  }
+}

@@ -1,0 +1,158 @@
+package io.sunlog.core.execution.session;
+
+import io.sunlog.core.model.log.ClientId;
+import java.util.Arrays;
+
+/**
+ * Gives each client id a slot, and orders the slots by their last use. It consists of primitive
+ * arrays, because every replica looks up one id for each write, and a lookup in a linked hash map
+ * takes six cache misses.
+ */
+final class SessionIndex {
+  static final int NO_SLOT = -1;
+
+  private static final int INITIAL_CAPACITY = 16;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  // Each slot is a record of these fields in one array. Free slots are linked by NEXT_IN_BUCKET.
+  private static final int ISSUE_INDEX = 0;
+  private static final int RANDOM_BITS = 1;
+  private static final int NEXT_IN_BUCKET = 2;
+  private static final int OLDER = 3;
+  private static final int NEWER = 4;
+  private static final int FIELD_COUNT = 5;
+
+  private long[] records = new long[INITIAL_CAPACITY * FIELD_COUNT];
+  private int[] buckets = createBuckets(INITIAL_CAPACITY);
+  private int size;
+  private int oldestSlot = NO_SLOT;
+  private int newestSlot = NO_SLOT;
+  private int freeSlot = NO_SLOT;
+
+  int getSize() {
+    return size;
+  }
+
+  /** Returns the slot of {@code id} and makes it the newest, or returns {@link #NO_SLOT}. */
+  int useId(ClientId id) {
+    int slot = getFirstCandidate(id);
+    while (slot != NO_SLOT
+        && (getField(slot, RANDOM_BITS) != id.randomBits()
+            || getField(slot, ISSUE_INDEX) != id.issueIndex())) {
+      slot = getLink(slot, NEXT_IN_BUCKET);
+    }
+    if (slot != NO_SLOT) {
+      removeFromOrder(slot);
+      appendToOrder(slot);
+    }
+    return slot;
+  }
+
+  /** Returns the slot that {@link #useId} examines first, or {@link #NO_SLOT}. */
+  int getFirstCandidate(ClientId id) {
+    return buckets[getBucket(id.issueIndex(), id.randomBits())];
+  }
+
+  /** Reads the records that a use of {@code slot} changes, and returns an arbitrary value. */
+  long prefetchRecords(int slot) {
+    return getField(Math.max(0, getLink(slot, OLDER)), NEWER)
+        + getField(Math.max(0, getLink(slot, NEWER)), OLDER)
+        + getField(slot, ISSUE_INDEX);
+  }
+
+  /** Adds the absent {@code id} as the newest. Its slot is a freed one, or the next unused one. */
+  int addId(ClientId id) {
+    int slot = freeSlot == NO_SLOT ? size : freeSlot;
+    if (freeSlot != NO_SLOT) {
+      freeSlot = getLink(freeSlot, NEXT_IN_BUCKET);
+    } else if (size * FIELD_COUNT == records.length) {
+      records = Arrays.copyOf(records, 2 * records.length);
+      buckets = createBuckets(2 * size);
+      for (int used = 0; used < size; used++) {
+        addToBucket(used);
+      }
+    }
+    size++;
+    setField(slot, ISSUE_INDEX, id.issueIndex());
+    setField(slot, RANDOM_BITS, id.randomBits());
+    addToBucket(slot);
+    appendToOrder(slot);
+    return slot;
+  }
+
+  /** Removes the least recently used id, which must exist, and returns its slot. */
+  int removeOldest() {
+    int slot = oldestSlot;
+    removeFromOrder(slot);
+    int bucket = getBucket(slot);
+    int next = getLink(slot, NEXT_IN_BUCKET);
+    if (buckets[bucket] == slot) {
+      buckets[bucket] = next;
+    } else {
+      int previous = buckets[bucket];
+      while (getLink(previous, NEXT_IN_BUCKET) != slot) {
+        previous = getLink(previous, NEXT_IN_BUCKET);
+      }
+      setField(previous, NEXT_IN_BUCKET, next);
+    }
+    setField(slot, NEXT_IN_BUCKET, freeSlot);
+    freeSlot = slot;
+    size--;
+    return slot;
+  }
+
+  private static int[] createBuckets(int capacity) {
+    int[] empty = new int[2 * capacity];
+    Arrays.fill(empty, NO_SLOT);
+    return empty;
+  }
+
+  private void addToBucket(int slot) {
+    int bucket = getBucket(slot);
+    setField(slot, NEXT_IN_BUCKET, buckets[bucket]);
+    buckets[bucket] = slot;
+  }
+
+  private void appendToOrder(int slot) {
+    linkSlots(newestSlot, slot);
+    linkSlots(slot, NO_SLOT);
+  }
+
+  private void removeFromOrder(int slot) {
+    linkSlots(getLink(slot, OLDER), getLink(slot, NEWER));
+  }
+
+  private void linkSlots(int older, int newer) {
+    if (older == NO_SLOT) {
+      oldestSlot = newer;
+    } else {
+      setField(older, NEWER, newer);
+    }
+    if (newer == NO_SLOT) {
+      newestSlot = older;
+    } else {
+      setField(newer, OLDER, older);
+    }
+  }
+
+  private int getBucket(int slot) {
+    return getBucket(getField(slot, ISSUE_INDEX), getField(slot, RANDOM_BITS));
+  }
+
+  private int getBucket(long issueIndex, long randomBits) {
+    long hash = (issueIndex * HASH_MULTIPLIER + randomBits) * HASH_MULTIPLIER;
+    return (int) (hash >>> (Long.SIZE - Integer.numberOfTrailingZeros(buckets.length)));
+  }
+
+  private int getLink(int slot, int field) {
+    return (int) getField(slot, field);
+  }
+
+  private long getField(int slot, int field) {
+    return records[slot * FIELD_COUNT + field];
+  }
+
+  private void setField(int slot, int field, long value) {
+    records[slot * FIELD_COUNT + field] = value;
+  }
+}

@@ -1,0 +1,95 @@
+package io.sunlog.core.execution.session;
+
+import io.sunlog.statemachine.Snapshot;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The sessions by slot, in copy-on-write pages. Each page is a snapshot part. */
+final class SessionSlots {
+  private static final int PAGE_SLOTS = 64;
+
+  private final List<@Nullable Session[]> pages = new ArrayList<>();
+  private final List<Snapshot> parts = new ArrayList<>();
+  private final BitSet uncapturedPages = new BitSet();
+  private int slotCount;
+  private long captureCount;
+
+  long getCaptureCount() {
+    return captureCount;
+  }
+
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  @Nullable Session findSession(int slot) {
+    return pages.get(slot / PAGE_SLOTS)[slot % PAGE_SLOTS];
+  }
+
+  /** Returns the session in {@code slot}, after replacing it by a copy if it has been captured. */
+  Session getWritableSession(int slot) {
+    Session session = Objects.requireNonNull(findSession(slot));
+    if (session.getCaptureCount() != captureCount) {
+      session = session.copySession(captureCount);
+      setSession(slot, session);
+    }
+    return session;
+  }
+
+  Stream<Session> streamSessions() {
+    return IntStream.range(0, slotCount)
+        .<@Nullable Session>mapToObj(this::findSession)
+        .filter(Objects::nonNull);
+  }
+
+  /** Fills or frees {@code slot}, which exists or is the next one. */
+  void setSession(int slot, @Nullable Session session) {
+    int pageIndex = slot / PAGE_SLOTS;
+    if (pageIndex == pages.size()) {
+      pages.add(new Session[PAGE_SLOTS]);
+      parts.add(createPart(pageIndex));
+    }
+    if (!uncapturedPages.get(pageIndex)) {
+      uncapturedPages.set(pageIndex);
+      pages.set(pageIndex, pages.get(pageIndex).clone());
+      parts.set(pageIndex, createPart(pageIndex));
+    }
+    if (slot == slotCount) {
+      slotCount++;
+      parts.set(pageIndex, createPart(pageIndex));
+    }
+    pages.get(pageIndex)[slot % PAGE_SLOTS] = session;
+  }
+
+  /** Returns parts that write each slot for {@link #readSlot}. */
+  List<Snapshot> capturePages() {
+    captureCount++;
+    uncapturedPages.clear();
+    return new ArrayList<>(parts);
+  }
+
+  static @Nullable Session readSlot(DataInputStream input) throws IOException {
+    return input.readBoolean() ? Session.readFrom(input) : null;
+  }
+
+  private Snapshot createPart(int pageIndex) {
+    @Nullable Session[] page = pages.get(pageIndex);
+    int pageSlotCount = Math.min(PAGE_SLOTS, slotCount - pageIndex * PAGE_SLOTS);
+    return output -> {
+      for (int offset = 0; offset < pageSlotCount; offset++) {
+        Session session = page[offset];
+        output.writeBoolean(session != null);
+        if (session != null) {
+          session.writeTo(output);
+        }
+      }
+    };
+  }
+}

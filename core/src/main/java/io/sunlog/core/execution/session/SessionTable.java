@@ -1,0 +1,273 @@
+package io.sunlog.core.execution.session;
+
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.IndexRanges;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.statemachine.Snapshot;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes each {@code (client id, sequence)} at most once. Only log entries change the table, so
+ * it is the same on every replica.
+ */
+public final class SessionTable {
+  private static final byte[] NO_RESULT = {};
+
+  /** Marks the ids that occupy free slots during a restore. No client has a negative one. */
+  private static final long PLACEHOLDER_ISSUE_INDEX = -1;
+
+  /** Above this part of the byte limit, a session's write drops its own old results. */
+  private static final int SOFT_LIMIT_DIVISOR = 4;
+
+  /**
+   * A result is old after one entry for every this many bytes of the limit: 1,048,576 by default.
+   * With a memory budget it is three entries, as many results of 20 bytes as fit in the limit.
+   */
+  private static final int LIMIT_BYTES_PER_ENTRY = 256;
+
+  /** The memory of a session besides its results. It is part of the replicated eviction rule. */
+  private static final int SESSION_OVERHEAD_BYTES = 256;
+
+  /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
+  public record Execution(AppliedEntry.Disposition disposition, long index, byte[] result) {}
+
+  private final Limits limits;
+
+  private final SessionIndex slotsById = new SessionIndex();
+  private final SessionSlots slots = new SessionSlots();
+
+  private final CRC32C upperHash = new CRC32C();
+  private final CRC32 lowerHash = new CRC32();
+  private long resultBytes;
+  private int maxSessionCount;
+  private long maxResultBytes;
+  private long oldResultEntryCount;
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedSum;
+
+  /** An unknown id issued at or before this index may be an evicted one. */
+  private long highestEvictedIssueIndex = -1;
+
+  public SessionTable(Limits limits) {
+    this.limits = limits;
+    maxSessionCount = limits.maxSessionCount();
+    maxResultBytes = limits.maxSessionBytes();
+    oldResultEntryCount = computeOldResultEntryCount(maxResultBytes);
+  }
+
+  /**
+   * Limits the sessions, and their results, to half of {@code budgetBytes} each. The next command
+   * evicts any excess.
+   */
+  public void setMemoryBudget(long budgetBytes) {
+    maxSessionCount =
+        Math.clamp(budgetBytes / 2 / SESSION_OVERHEAD_BYTES, 1, limits.maxSessionCount());
+    maxResultBytes = Math.min(budgetBytes / 2, limits.maxSessionBytes());
+    oldResultEntryCount =
+        computeOldResultEntryCount(Math.max(limits.maxSessionBytes(), 3 * maxResultBytes));
+  }
+
+  public long getModelledBytes() {
+    return (long) SESSION_OVERHEAD_BYTES * slotsById.getSize() + resultBytes;
+  }
+
+  /** Returns an empty table that executes no write of an id issued up to {@code issueIndex}. */
+  public static SessionTable createExpiredThrough(long issueIndex) {
+    SessionTable table = new SessionTable(Limits.DEFAULT);
+    table.highestEvictedIssueIndex = issueIndex;
+    return table;
+  }
+
+  /**
+   * Loads the sessions of {@code payloads} into the processor's cache. In these short loops their
+   * cache misses overlap, whereas {@link #applyCommand} would wait for one after another.
+   */
+  public void prefetchSessions(Payload[] payloads) {
+    int[] candidates = new int[payloads.length];
+    int candidateCount = 0;
+    for (Payload payload : payloads) {
+      if (payload instanceof Payload.ClientCommand command && slots.getSlotCount() > 0) {
+        candidates[candidateCount++] = Math.max(0, slotsById.getFirstCandidate(command.clientId()));
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      sum += slotsById.prefetchRecords(candidates[i]);
+    }
+    for (int i = 0; i < candidateCount; i++) {
+      Session session = slots.findSession(candidates[i]);
+      sum += session == null ? 0 : session.prefetchResults();
+    }
+    prefetchedSum = sum;
+  }
+
+  /** Applies the entry at {@code index}; {@code executor} runs only for a first execution. */
+  public Execution applyCommand(
+      long index, Payload.ClientCommand command, Supplier<byte[]> executor) {
+    int slot = slotsById.useId(command.clientId());
+    if (slot == SessionIndex.NO_SLOT) {
+      long issueIndex = command.clientId().issueIndex();
+      // Only another restore or recovery of the same data can have issued an id at a later index.
+      if (issueIndex <= highestEvictedIssueIndex
+          || (issueIndex > index && issueIndex >= IndexRanges.MIN_START_INDEX)) {
+        return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
+      }
+      slot = addSession(new Session(command.clientId(), slots.getCaptureCount()));
+    }
+    Session session = slots.getWritableSession(slot);
+    session.setLastUsedIndex(index);
+    long commandHash = hashCommand(command.command());
+    Execution execution = findEarlierExecution(session, index, command.sequence(), commandHash);
+    if (execution == null) {
+      Session.Result result =
+          new Session.Result(command.sequence(), commandHash, index, executor.get());
+      long minSequence =
+          Math.max(
+              command.sequence() - limits.sessionWindow() + 1,
+              Math.min(command.firstUnansweredSequence(), command.sequence()));
+      resultBytes -= session.getResultBytes();
+      session.addResult(result, minSequence);
+      resultBytes += session.getResultBytes();
+      execution = new Execution(AppliedEntry.Disposition.EXECUTED, index, result.bytes());
+    }
+    // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
+    // time, spares the pause of trimming every session at the limit.
+    if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR) {
+      dropResultsThrough(slot, index - oldResultEntryCount);
+    }
+    evictLeastRecentlyUsed(maxSessionCount);
+    while (resultBytes > maxResultBytes) {
+      dropOldestResults(index);
+    }
+    return execution;
+  }
+
+  /**
+   * Evicts every session, and executes no further write of an id issued up to {@code issueIndex}.
+   * The entries that a recovery has lost may have executed or expired any of their sequences.
+   */
+  public void expireThrough(long issueIndex) {
+    evictLeastRecentlyUsed(0);
+    highestEvictedIssueIndex = Math.max(highestEvictedIssueIndex, issueIndex);
+  }
+
+  public Snapshot captureSnapshot() {
+    long capturedIssueIndex = highestEvictedIssueIndex;
+    int slotCount = slots.getSlotCount();
+    List<Snapshot> parts = slots.capturePages();
+    parts.addFirst(
+        output -> {
+          output.writeLong(capturedIssueIndex);
+          output.writeInt(slotCount);
+        });
+    return Snapshot.concatenateParts(() -> parts);
+  }
+
+  /** Each session keeps its slot, so that the next snapshot can share the unchanged pages. */
+  public static SessionTable restoreSnapshot(DataInputStream input, Limits limits)
+      throws IOException {
+    SessionTable table = new SessionTable(limits);
+    table.highestEvictedIssueIndex = input.readLong();
+    int freeSlotCount = 0;
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      Session session = SessionSlots.readSlot(input);
+      freeSlotCount += session == null ? 1 : 0;
+      // Equal placeholders would share one hash chain, which each removal traverses.
+      table.addSession(
+          session == null
+              ? new Session(new ClientId(PLACEHOLDER_ISSUE_INDEX, remaining), 0)
+              : session);
+    }
+    table
+        .slots
+        .streamSessions()
+        .filter(session -> session.getLastUsedIndex() > 0)
+        .sorted(Comparator.comparingLong(Session::getLastUsedIndex))
+        .forEachOrdered(session -> table.slotsById.useId(session.getClientId()));
+    // The placeholders were not used, so they are the oldest.
+    for (; freeSlotCount > 0; freeSlotCount--) {
+      table.slots.setSession(table.slotsById.removeOldest(), null);
+    }
+    return table;
+  }
+
+  /** Returns null if the sequence is new, and so may be executed. */
+  private static @Nullable Execution findEarlierExecution(
+      Session session, long index, long sequence, long commandHash) {
+    if (sequence < session.getFirstKeptSequence()) {
+      return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
+    }
+    Session.Result earlier = session.findResult(sequence);
+    if (earlier == null) {
+      return null;
+    }
+    return earlier.commandHash() == commandHash
+        ? new Execution(AppliedEntry.Disposition.DUPLICATE, earlier.index(), earlier.bytes())
+        : new Execution(AppliedEntry.Disposition.SEQUENCE_REUSED, index, NO_RESULT);
+  }
+
+  private long computeOldResultEntryCount(long limitBytes) {
+    return Math.max(limits.sessionWindow(), limitBytes / LIMIT_BYTES_PER_ENTRY);
+  }
+
+  private int addSession(Session session) {
+    int slot = slotsById.addId(session.getClientId());
+    slots.setSession(slot, session);
+    resultBytes += session.getResultBytes();
+    return slot;
+  }
+
+  private void evictLeastRecentlyUsed(long keptCount) {
+    while (slotsById.getSize() > keptCount) {
+      int slot = slotsById.removeOldest();
+      Session evicted = Objects.requireNonNull(slots.findSession(slot));
+      slots.setSession(slot, null);
+      resultBytes -= evicted.getResultBytes();
+      highestEvictedIssueIndex =
+          Math.max(highestEvictedIssueIndex, evicted.getClientId().issueIndex());
+    }
+  }
+
+  /**
+   * Drops the results from the oldest eighth of the indexes that have any. Their sessions remain,
+   * so that only late retries, and not new writes, are answered as expired.
+   */
+  private void dropOldestResults(long index) {
+    long oldestIndex =
+        slots.streamSessions().mapToLong(Session::getFirstResultIndex).min().orElseThrow();
+    long throughIndex = oldestIndex + (index - oldestIndex) / 8;
+    for (int slot = 0; slot < slots.getSlotCount(); slot++) {
+      dropResultsThrough(slot, throughIndex);
+    }
+  }
+
+  private void dropResultsThrough(int slot, long index) {
+    Session session = slots.findSession(slot);
+    if (session != null && session.getFirstResultIndex() <= index) {
+      Session trimmed = slots.getWritableSession(slot);
+      resultBytes -= trimmed.getResultBytes();
+      trimmed.dropResultsThrough(index);
+      resultBytes += trimmed.getResultBytes();
+    }
+  }
+
+  /** Two checksums with different polynomials make a 64-bit hash; clients are not adversaries. */
+  private long hashCommand(byte[] command) {
+    upperHash.reset();
+    upperHash.update(command);
+    lowerHash.reset();
+    lowerHash.update(command);
+    return (upperHash.getValue() << Integer.SIZE) | lowerHash.getValue();
+  }
+}

@@ -1,4 +1,0 @@
-package io.sunlog.core.log;
-
-/** A log time that had passed while the log ended at {@code lastPosition}. */
-public record IdleLogTime(LogPosition lastPosition, long logTimeMillis) {}

@@ -1,8 +1,0 @@
-package io.sunlog.core.log;
-
-import io.sunlog.core.quorum.QuorumConfiguration;
-import java.util.List;
-
-/** What the protocol needs to know of the entries that a snapshot replaces. */
-public record LogPrefix(
-    LogPosition position, long logTimeMillis, QuorumConfiguration quorums, List<Grant> grants) {}

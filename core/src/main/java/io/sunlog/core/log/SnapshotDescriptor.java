@@ -1,9 +1,0 @@
-package io.sunlog.core.log;
-
-/**
- * Names a snapshot.
- *
- * @param position the last entry that the snapshot covers
- * @param sizeBytes the size of the one file as which the whole snapshot is transferred
- */
-public record SnapshotDescriptor(LogPosition position, long sizeBytes) {}

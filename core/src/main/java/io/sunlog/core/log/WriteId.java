@@ -1,4 +1,0 @@
-package io.sunlog.core.log;
-
-/** The session fields of an operator's change, as in a {@link Payload.ClientCommand}. */
-public record WriteId(ClientId clientId, long sequence, long firstUnansweredSequence) {}

@@ -1,5 +1,0 @@
-/** The messages between replicas. */
-@NullMarked
-package io.sunlog.core.message;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,47 @@
+package io.sunlog.core.model.disk;
+
+import io.sunlog.core.model.log.FeedExtent;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Message;
+import java.util.List;
+
+/** The completion of a {@link DiskRequest}. */
+public sealed interface DiskEvent {
+  /** Every write up to {@code sequence} is durable. */
+  record Written(long sequence) implements DiskEvent {}
+
+  /** The change feed is readable up to {@code lastIndex}. */
+  record FeedAppended(long lastIndex) implements DiskEvent {}
+
+  /** Has at least one entry, or none if the first one has been deleted. */
+  record EntriesRead(DiskRequest.ReadEntries request, List<LogEntry> entries)
+      implements DiskEvent {}
+
+  /** {@code changedBytes} is the size of the parts that the previous snapshot did not have. */
+  record SnapshotSaved(SnapshotDescriptor snapshot, long changedBytes) implements DiskEvent {}
+
+  /** Has empty {@code data} if the snapshot has been deleted. */
+  record ChunkRead(DiskRequest.ReadSnapshotChunk request, byte[] data) implements DiskEvent {}
+
+  record ChunkWritten(int sizeBytes) implements DiskEvent {}
+
+  /** If the file was not {@code valid}, it was discarded and the reader was not called. */
+  record SnapshotInstalled(SnapshotDescriptor snapshot, boolean valid) implements DiskEvent {}
+
+  /** The completion of a {@link DiskRequest.HistoryRequest}. */
+  sealed interface HistoryEvent extends DiskEvent {}
+
+  record FeedServed(DiskRequest.ServeFeed request, Message reply) implements HistoryEvent {}
+
+  record FeedChunkWritten(int sizeBytes) implements HistoryEvent {}
+
+  /** If the file was not {@code valid}, it was discarded. */
+  record FeedExtentImported(FeedExtent extent, boolean valid) implements HistoryEvent {}
+
+  /** {@code remaining} are the detached indexes that no request has tried to attach. */
+  record FeedAttached(IndexSet remaining) implements HistoryEvent {}
+
+  record AbsentIndexesSaved() implements HistoryEvent {}
+}

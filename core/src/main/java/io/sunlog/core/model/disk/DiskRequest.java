@@ -1,0 +1,157 @@
+package io.sunlog.core.model.disk;
+
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedExtent;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.statemachine.Snapshot;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asynchronous work for storage. Each {@link Queue} executes its requests in order, and
+ * independently of the other queues. The protocol bounds the outstanding work. An I/O error stops
+ * the replica.
+ */
+public sealed interface DiskRequest {
+  /** Separates slow work from the log's writes. */
+  enum Queue {
+    LOG,
+    FEED,
+    READ,
+    SNAPSHOT,
+    HISTORY
+  }
+
+  /** Work on the gaps of change feeds. Each answers one {@link DiskEvent.HistoryEvent}. */
+  sealed interface HistoryRequest extends DiskRequest {}
+
+  default Queue getQueue() {
+    return switch (this) {
+      case Write _, CompactLog _, SaveDiscardedEntries _ -> Queue.LOG;
+      case AppendFeed _, SkipFeed _ -> Queue.FEED;
+      case HistoryRequest _ -> Queue.HISTORY;
+      case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
+      case SaveSnapshot _, WriteSnapshotChunk _, InstallSnapshot _, DeleteSnapshots _ ->
+          Queue.SNAPSHOT;
+    };
+  }
+
+  /**
+   * Changes the durable state. Storage may merge consecutive writes into one fsync, and answers
+   * {@link DiskEvent.Written} for the last of them.
+   *
+   * <p>A crash leaves a prefix of the steps, which are, in order: replace the metadata; reset the
+   * log; remove the entries from {@code truncateFrom}; append each entry. A later write's metadata
+   * never becomes durable before an earlier write's entries.
+   *
+   * @param sequence increases by 1 with each write
+   * @param metadata at most 4,000 bytes that replace the stored ones atomically, or null
+   * @param resetTo the position of an installed snapshot, after which an empty log restarts, or
+   *     null
+   * @param truncateFrom the first index to remove, or {@link #NO_TRUNCATION}
+   * @param entries consecutive entries that continue the log
+   * @param periodic whether the write has only metadata, and was due only for the disk counter.
+   *     Such writes never end, so they must not grow the log
+   */
+  record Write(
+      long sequence,
+      byte @Nullable [] metadata,
+      @Nullable LogPosition resetTo,
+      long truncateFrom,
+      List<LogEntry> entries,
+      boolean periodic)
+      implements DiskRequest {
+    public static final long NO_TRUNCATION = Long.MAX_VALUE;
+
+    /** Creates a write that is not periodic. */
+    public Write(
+        long sequence,
+        byte @Nullable [] metadata,
+        @Nullable LogPosition resetTo,
+        long truncateFrom,
+        List<LogEntry> entries) {
+      this(sequence, metadata, resetTo, truncateFrom, entries, false);
+    }
+  }
+
+  /** Durably keeps {@code entries} outside the log, before a later {@link Write} removes them. */
+  record SaveDiscardedEntries(List<LogEntry> entries) implements DiskRequest {}
+
+  /** Allows the entries up to {@code throughIndex}, which a snapshot covers, to be deleted. */
+  record CompactLog(long throughIndex) implements DiskRequest {}
+
+  /**
+   * Adds consecutive records to the change feed, and answers {@link DiskEvent.FeedAppended}. After
+   * a restart they repeat from the snapshot on. Indexes that they skip become a gap.
+   */
+  record AppendFeed(List<FeedRecord> records) implements DiskRequest {}
+
+  /**
+   * Ends the change feed with a gap through {@code throughIndex}, unless it has reached that index.
+   * Answers {@link DiskEvent.FeedAppended}.
+   */
+  record SkipFeed(long throughIndex) implements DiskRequest {}
+
+  /**
+   * Reads durable, committed entries from the one that contains {@code fromIndex}, to at most
+   * {@code throughIndex} and about {@code maxBytes}, for {@code follower}. Answers {@link
+   * DiskEvent.EntriesRead}.
+   */
+  record ReadEntries(int follower, long fromIndex, long throughIndex, int maxBytes)
+      implements DiskRequest {}
+
+  /**
+   * Writes a snapshot, and answers {@link DiskEvent.SnapshotSaved}. The protocol sends this after
+   * {@link DiskEvent.FeedAppended} for {@code position}, and storage makes the feed durable before
+   * the snapshot. The durable log may end before {@code position}.
+   */
+  record SaveSnapshot(LogPosition position, Snapshot content) implements DiskRequest {}
+
+  /** Reads part of a snapshot file for {@code follower}. Answers {@link DiskEvent.ChunkRead}. */
+  record ReadSnapshotChunk(int follower, SnapshotDescriptor snapshot, long offset, int maxBytes)
+      implements DiskRequest {}
+
+  /**
+   * Appends to the one incoming snapshot file, which offset 0 truncates. Answers {@link
+   * DiskEvent.ChunkWritten}.
+   */
+  record WriteSnapshotChunk(long offset, byte[] data) implements DiskRequest {}
+
+  /**
+   * Verifies the incoming file against {@code snapshot}, makes it a durable snapshot, and passes
+   * its content to {@code reader}. Answers {@link DiskEvent.SnapshotInstalled}.
+   */
+  record InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader)
+      implements DiskRequest {}
+
+  /**
+   * Deletes the snapshots whose index is below {@code beforeIndex} and not in {@code keptIndexes}.
+   */
+  record DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes) implements DiskRequest {}
+
+  /** Reads the reply to the {@code message} of {@code peer}. */
+  record ServeFeed(int peer, Message.FeedRequest message) implements HistoryRequest {}
+
+  /** Appends to the one incoming feed file, which offset 0 truncates. */
+  record WriteFeedChunk(FeedExtent extent, long offset, byte[] data) implements HistoryRequest {}
+
+  /** Verifies the incoming feed file against {@code extent}, and makes it a durable segment. */
+  record ImportFeedExtent(FeedExtent extent) implements HistoryRequest {}
+
+  /**
+   * Copies those of {@code indexes} that one detached segment has into the feed's gaps. If they end
+   * in a term before {@code minTerm}, a later record or the state's {@code lostIndexes} must show
+   * that no recovery discarded them.
+   */
+  record AttachFeed(IndexSet indexes, long minTerm, IndexSet lostIndexes)
+      implements HistoryRequest {}
+
+  /** Durably replaces {@link FeedCoverage#absent}. */
+  record SaveAbsentIndexes(IndexSet indexes) implements HistoryRequest {}
+}

@@ -1,0 +1,23 @@
+package io.sunlog.core.model.disk;
+
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.statemachine.Snapshot;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+
+/** Consumes what a {@link Snapshot} wrote. It may run on any thread. */
+@FunctionalInterface
+public interface SnapshotReader {
+  void readFrom(DataInputStream input) throws IOException;
+
+  /**
+   * Throws if the stored {@code entries} after the snapshot forbid a start. It precedes any repair.
+   */
+  default void validateEntries(List<LogEntry> entries) throws IOException {}
+
+  /** Returns the parts of the state that was just read, for the next snapshot to share. */
+  default List<Snapshot> getRestoredParts() {
+    return List.of();
+  }
+}

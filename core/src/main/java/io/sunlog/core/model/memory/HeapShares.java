@@ -1,0 +1,36 @@
+package io.sunlog.core.model.memory;
+
+import io.sunlog.core.model.log.Payload;
+
+/**
+ * Divides a heap among the replicated state and everything else. Only the result is in the log, so
+ * a later version may divide it differently. See journal/memory-budget.md.
+ */
+public final class HeapShares {
+  /** For the bounded queues and the connections. */
+  private static final long QUEUE_RESERVE_BYTES = 256L << 20;
+
+  /** The collector gets this part of the heap. */
+  private static final int COLLECTOR_RESERVE_DIVISOR = 8;
+
+  /** A replica that installs a snapshot holds its old state until the new one is complete. */
+  private static final int STATE_COPY_COUNT = 2;
+
+  private static final int SESSION_SHARE_DIVISOR = 4;
+  private static final long MIN_SESSION_BYTES = 32L << 10;
+
+  /** A session table at the default limits. */
+  private static final long MAX_SESSION_BYTES = 512L << 20;
+
+  private HeapShares() {}
+
+  /** Returns the budget that fits the {@code heapBytes} of {@code replica}. */
+  public static Payload.MemoryBudget computeBudget(int replica, long heapBytes) {
+    long reserveBytes =
+        Math.min(heapBytes / 2, QUEUE_RESERVE_BYTES + heapBytes / COLLECTOR_RESERVE_DIVISOR);
+    long copyBytes = (heapBytes - reserveBytes) / STATE_COPY_COUNT;
+    long sessionBytes = Math.min(copyBytes / SESSION_SHARE_DIVISOR, MAX_SESSION_BYTES);
+    return new Payload.MemoryBudget(
+        replica, copyBytes - sessionBytes, Math.max(sessionBytes, MIN_SESSION_BYTES));
+  }
+}

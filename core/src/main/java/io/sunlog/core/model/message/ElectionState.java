@@ -1,0 +1,15 @@
+package io.sunlog.core.model.message;
+
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Wire;
+
+/**
+ * A replica's part in a fast election, as its heartbeats report it.
+ *
+ * @param suspect the leader of the sender's term that it considers failed, or {@link
+ *     Membership#NO_REPLICA}
+ * @param fastTerm whether a fast ballot began the sender's term
+ */
+public record ElectionState(@Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm) {
+  public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false);
+}

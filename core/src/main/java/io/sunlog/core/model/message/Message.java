@@ -1,0 +1,534 @@
+package io.sunlog.core.model.message;
+
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedExtent;
+import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.model.support.Wire;
+import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.Observation;
+import io.sunlog.core.tuning.Plan;
+import io.sunlog.core.tuning.ScopeDemand;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between replicas. The transport adds the sender's index and boot id. */
+public sealed interface Message {
+  default Lane getLane() {
+    return switch (this) {
+      case SnapshotChunkRequest _, SnapshotChunk _, LogChunkRequest _, LogChunk _, FeedMessage _ ->
+          Lane.BULK;
+      case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
+      case TransferReport _ -> Lane.CONTROL;
+      case LogTailMessage _ -> Lane.BULK;
+      case ContinuityCheck _ -> Lane.CONTROL;
+      case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
+      case LinkProbePadding _ -> Lane.BULK;
+
+      default -> Lane.DATA;
+    };
+  }
+
+  /** A message of the read path. */
+  sealed interface ReadMessage extends Message {}
+
+  /** A message about records that the requester's change feed lacks. */
+  sealed interface FeedMessage extends Message {}
+
+  /** A feed message that the receiver's storage answers. */
+  sealed interface FeedRequest extends FeedMessage {
+    /** The most bytes that one request asks for. */
+    int MAX_BYTES = 8 << 20;
+  }
+
+  /**
+   * Every replica's periodic report to every other.
+   *
+   * @param commitPosition the highest that the sender has reached or was told; its log may end
+   *     before it
+   * @param bootstrapPermitted whether the sender could vote in a bootstrap, now or after a restart
+   * @param electable whether the sender could win an election, its log aside
+   * @param serving whether the sender executes requests itself, and so can be a proxy
+   * @param slow whether the sender counts itself as slow, and so would hand off as a leader
+   * @param leaderDistanceMillis see {@link Candidacy}
+   * @param bestPeer the best of the electable peers that the sender is connected to
+   * @param roundTripMicros the sender's round trip to each replica, or {@link
+   *     io.sunlog.core.tuning.Observation#UNREACHABLE}
+   * @param jitterMillis for each replica, by how much its slowest reply of the last 2 s exceeded
+   *     that round trip
+   */
+  record Heartbeat(
+      Epoch epoch,
+      long term,
+      @Wire.Fixed long sentNanos,
+      VoterState voterState,
+      DurableWatermark mark,
+      LogPosition lastPosition,
+      LogPosition commitPosition,
+      boolean bootstrapPermitted,
+      boolean diskStalled,
+      boolean electable,
+      boolean serving,
+      boolean slow,
+      int leaderDistanceMillis,
+      Candidacy bestPeer,
+      ElectionState election,
+      @Wire.PerReplica @Wire.Range(min = Observation.UNREACHABLE) int[] roundTripMicros,
+      @Wire.PerReplica int[] jitterMillis,
+      @Wire.Signed int syncMicros,
+      GatewayLoad load,
+      MonitoringReport monitoring,
+      FeedCoverage feed)
+      implements Message {
+    public Candidacy getCandidacy(int sender) {
+      return new Candidacy(sender, lastPosition, leaderDistanceMillis);
+    }
+  }
+
+  /**
+   * Echoes a heartbeat.
+   *
+   * @param replierNanos the replier's boot clock
+   * @param logTimeMillis the replier's log time
+   * @param heapBytes see {@link io.sunlog.core.model.support.Limits#heapBytes}
+   * @param voteLeaseNanos how much longer the replier withholds its vote; 0 for a learner
+   * @param leaseNanos the duration of the renewals, and of a withholding that begins now
+   * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
+   * @param unreachableLogTimeMillis a leader's upper bound on the log times of the replicas that
+   *     the requester does not reach, or 0
+   */
+  record HeartbeatReply(
+      @Wire.Fixed long requesterBootId,
+      @Wire.Fixed long sentNanos,
+      @Wire.Fixed long replierNanos,
+      long logTimeMillis,
+      long heapBytes,
+      VersionReport versions,
+      DiskReport disk,
+      long term,
+      @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long voteLeaseNanos,
+      @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long leaseNanos,
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] renewedGrants,
+      long unreachableLogTimeMillis)
+      implements Message {}
+
+  /**
+   * Asks for a vote in {@code term}.
+   *
+   * @param preVote whether this only asks if the vote would be granted
+   * @param bootIds every replica's boot id in an election by all replicas, and empty otherwise
+   * @param recovery whether an operator has accepted the loss of data
+   */
+  record VoteRequest(
+      long term,
+      boolean preVote,
+      LogPosition lastPosition,
+      @Wire.PerReplica(optional = true) @Wire.Fixed List<Long> bootIds,
+      boolean recovery)
+      implements Message {}
+
+  /** Grants a vote. A refusal is not sent. */
+  record VoteReply(
+      long term, boolean preVote, @Wire.Fixed long candidateBootId, DurableWatermark mark)
+      implements Message {}
+
+  /** Announces a durable vote in a fast election to all replicas. */
+  record FastVote(FastBallot ballot, DurableWatermark mark) implements Message {}
+
+  /**
+   * Replicates entries and announces the commit index.
+   *
+   * @param takeoverIndex the sender's first index as leader; orders the leaders of one term
+   * @param leading false if the sender has handed off and only retransmits
+   * @param replyRequested whether to reply even if the follower's durable index does not advance
+   * @param quorumReaders see {@link Plan#quorumReaders}
+   * @param relayRecipients the set of replicas to which the receiver passes this append on
+   */
+  record Append(
+      long term,
+      long takeoverIndex,
+      boolean leading,
+      boolean replyRequested,
+      LogPosition previous,
+      List<LogEntry> entries,
+      long commitIndex,
+      int quorumReaders,
+      int relayRecipients)
+      implements Message {
+    /** Creates an append that is not passed on. */
+    public Append(
+        long term,
+        long takeoverIndex,
+        boolean leading,
+        boolean replyRequested,
+        LogPosition previous,
+        List<LogEntry> entries,
+        long commitIndex,
+        int quorumReaders) {
+      this(
+          term,
+          takeoverIndex,
+          leading,
+          replyRequested,
+          previous,
+          entries,
+          commitIndex,
+          quorumReaders,
+          ReplicaSets.EMPTY);
+    }
+
+    public Append withRelayRecipients(int recipients) {
+      return new Append(
+          term,
+          takeoverIndex,
+          leading,
+          replyRequested,
+          previous,
+          entries,
+          commitIndex,
+          quorumReaders,
+          recipients);
+    }
+
+    /** Returns a copy that, like a former leader's retransmission, is not a leader's message. */
+    public Append toRetransmission() {
+      return new Append(
+          term, takeoverIndex, false, false, previous, entries, commitIndex, quorumReaders);
+    }
+  }
+
+  /**
+   * The {@link Append#toRetransmission} of an append that {@code leader} asked the sender to pass
+   * on.
+   */
+  record RelayedAppend(@Wire.ReplicaIndex int leader, @Wire.Fixed long leaderBootId, Append append)
+      implements Message {}
+
+  /**
+   * Acknowledges entries.
+   *
+   * @param matchedIndex the last index known to match the term's log
+   * @param durableIndex the part of {@code matchedIndex} that is fsynced
+   * @param bootIds the boot id that the sender knows of each replica, or 0
+   */
+  record AppendAccepted(
+      long term,
+      long matchedIndex,
+      long durableIndex,
+      boolean voter,
+      DurableWatermark mark,
+      @Wire.PerReplica @Wire.Fixed List<Long> bootIds)
+      implements Message {}
+
+  /**
+   * Lets the receiver test whether it was reverted with its memory.
+   *
+   * @param reply whether the sender has passed the receiver's check {@code number}; if false, it
+   *     asks for such a reply
+   */
+  record ContinuityCheck(long number, boolean reply, PeerEvidence evidence) implements Message {}
+
+  /** A message of a transfer of possibly uncommitted entries without a leader. */
+  sealed interface LogTailMessage extends Message {}
+
+  /** Asks for the entries after the last one that can match a log which contains {@code hint}. */
+  record LogTailRequest(LogPosition hint) implements LogTailMessage {}
+
+  /**
+   * The entries after {@code previous}, or none if the sender does not have them in memory.
+   *
+   * @param lastPosition the sender's last entry
+   * @param endsResponse whether further chunks need another request
+   */
+  record LogTailChunk(
+      long term,
+      LogPosition previous,
+      List<LogEntry> entries,
+      LogPosition lastPosition,
+      boolean endsResponse)
+      implements LogTailMessage {}
+
+  /** Names the set of the peers whose entries still arrive, while their replies are delayed. */
+  record TransferReport(@Wire.ReplicaSet int senders) implements LogTailMessage {}
+
+  /**
+   * Reports that the log lacks the entry before an append.
+   *
+   * @param hint the follower's last entry that could still match
+   */
+  record AppendRejected(long term, long previousIndex, LogPosition hint) implements Message {}
+
+  /** Carries the result of {@link Controller#exportState} to possible successors. */
+  record ControllerState(long term, byte[] state) implements Message {}
+
+  /** A message of a leader's measurement of the bandwidth of a follower. */
+  sealed interface LinkProbeMessage extends Message {}
+
+  /** Asks for a {@link LinkProbePadding} of {@code sizeBytes} to the set {@code recipients}. */
+  record LinkProbeRequest(
+      @Wire.Fixed long probeId,
+      @Wire.ReplicaSet int recipients,
+      @Wire.Range(max = LinkProbePadding.MAX_BYTES) int sizeBytes)
+      implements LinkProbeMessage {}
+
+  /** Asks for a {@link LinkProbeReceipt}. Only the size of {@code data} counts. */
+  record LinkProbePadding(
+      @Wire.Fixed long probeId,
+      @Wire.ReplicaIndex int leader,
+      @Wire.Size(max = LinkProbePadding.MAX_BYTES) byte[] data)
+      implements LinkProbeMessage {
+    public static final int MAX_BYTES = 2 << 20;
+  }
+
+  /** The padding's sender passes this on to {@code leader}, which may not reach the recipient. */
+  record LinkProbeReceipt(
+      @Wire.Fixed long probeId, @Wire.ReplicaIndex int leader, @Wire.ReplicaIndex int recipient)
+      implements LinkProbeMessage {}
+
+  /** Tells a follower that it has failed a probe which another has passed, and should not lead. */
+  record LinkProbeFailure() implements LinkProbeMessage {}
+
+  /** Carries a gateway's demand to the leader's controller. */
+  record DemandReport(ScopeDemand demand) implements Message {}
+
+  /** Forwards commands toward the leader, or to their scopes' lease holder. */
+  record Propose(List<Proposal> proposals) implements Message {}
+
+  /**
+   * Asks for a {@link ProbeReply} to {@code gateway}.
+   *
+   * @param forLeader whether a replica that does not lead should forward the probe to the leader
+   */
+  record ReadProbe(
+      @Wire.ReplicaIndex int gateway,
+      @Wire.Fixed long gatewayBootId,
+      @Wire.Signed long round,
+      boolean forLeader,
+      int hopCount)
+      implements ReadMessage {}
+
+  /**
+   * A voter's state at an instant after the round began.
+   *
+   * @param leaderCommitIndex the commit index if the sender leads and has committed an entry of its
+   *     own, and {@link #NOT_LEADER} otherwise
+   * @param readQuorum {@code r} of the newest configuration in the sender's log
+   * @param termLease whether the sender holds a lease on {@code term}
+   */
+  record ProbeReply(
+      @Wire.Fixed long gatewayBootId,
+      @Wire.Signed long round,
+      long term,
+      @Wire.Range(min = ProbeReply.NOT_LEADER, max = Long.MAX_VALUE) long leaderCommitIndex,
+      LogPosition lastPosition,
+      int readQuorum,
+      boolean termLease)
+      implements ReadMessage {
+    public static final long NOT_LEADER = -1;
+  }
+
+  /** Asks which of the holder's grants of {@code term} the receiver can confirm. */
+  record GrantProbe(long round, long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements ReadMessage {}
+
+  /** Names the probed grants whose leases were valid at an instant after the round began. */
+  record GrantConfirmation(
+      @Wire.Fixed long holderBootId,
+      long round,
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements ReadMessage {}
+
+  /**
+   * Asks a holder for {@link RegionalReply} messages. The sender has confirmed {@code grant} since
+   * the {@code queries} arrived.
+   */
+  record RegionalRead(long requestId, LogPosition grant, @Wire.Size(min = 1) List<byte[]> queries)
+      implements ReadMessage {}
+
+  /** Has one of {@code answers} for each of {@code offsets} in a {@link RegionalRead}'s queries. */
+  record RegionalReply(
+      @Wire.Fixed long gatewayBootId, long requestId, int[] offsets, List<Outcome.Answered> answers)
+      implements ReadMessage {}
+
+  /** Asks a holder to release the grants of {@code term}. */
+  record ReleaseRequest(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements Message {}
+
+  /** Promises that the sender never again answers a read under these grants of {@code term}. */
+  record Release(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
+      implements Message {}
+
+  /** A whole request for the receiver to execute. */
+  record ProxyRequest(long requestId, Request.Control request) implements Message {}
+
+  record ProxyReply(@Wire.Fixed long requesterBootId, long requestId, Outcome outcome)
+      implements Message {}
+
+  /** A message about a batch that its gateway has passed to a proxy. */
+  sealed interface ProxyBatchMessage extends Message {
+    long batchId();
+  }
+
+  /**
+   * A batch of writes for the proxy to propose.
+   *
+   * @param maxIssueIndex the highest issue index of the client ids in {@code commands}
+   * @param ageNanos the part of the request timeout that has passed at the sender
+   */
+  record ProxyCommands(
+      long batchId,
+      CommandBatch commands,
+      @Wire.Signed long maxIssueIndex,
+      @Wire.Signed long ageNanos)
+      implements ProxyBatchMessage {}
+
+  record ProxyQueries(
+      long batchId, @Wire.Size(min = 1, max = CommandBatch.MAX_COMMAND_COUNT) List<Query> queries)
+      implements ProxyBatchMessage {
+    /** {@code encoded} is null for a barrier. */
+    public record Query(byte @Nullable [] encoded, @Wire.Fixed long scope) {}
+  }
+
+  /** The outcomes of some positions of a proxied batch. */
+  record ProxyResults(
+      @Wire.Fixed long requesterBootId,
+      long batchId,
+      @Wire.Size(min = 1, max = CommandBatch.MAX_COMMAND_COUNT) List<Result> results)
+      implements ProxyBatchMessage {
+    public record Result(
+        @Wire.Range(max = CommandBatch.MAX_COMMAND_COUNT - 1) int position, Outcome outcome) {}
+  }
+
+  /**
+   * A part of a result that exceeds a message.
+   *
+   * @param result its outcome has the state machine's bytes from {@code offset}
+   */
+  record ProxyResultChunk(
+      @Wire.Fixed long requesterBootId,
+      long batchId,
+      long transferId,
+      int totalBytes,
+      int offset,
+      ProxyResults.Result result)
+      implements ProxyBatchMessage {}
+
+  /** Lets the proxy send one more {@link ProxyResultChunk}. */
+  record ProxyChunkAcknowledgement(long batchId, long transferId) implements ProxyBatchMessage {}
+
+  /**
+   * Tells a follower that is far behind to fetch the committed entries from a peer of its choice.
+   *
+   * @param urgent whether commits wait for the follower
+   */
+  record CatchUpRequest(long term, boolean urgent) implements Message {}
+
+  /** Tells the leader that the sender has fetched all that its source had. */
+  record CatchUpReply(long term, long commitIndex) implements Message {}
+
+  /**
+   * Asks for a {@link LogChunk} of about {@code maxBytes} at most.
+   *
+   * @param commitIndex the sender's, after which the receiver should keep its log
+   * @param initial whether the sender has fetched nothing yet, and so prefers a smaller snapshot
+   */
+  record LogChunkRequest(
+      long commitIndex,
+      long fromIndex,
+      long throughIndex,
+      @Wire.Range(min = 1) int maxBytes,
+      boolean initial)
+      implements Message {}
+
+  /**
+   * The consecutive committed entries that start in the range requested from {@code fromIndex}, or
+   * none if the sender lacks the first.
+   *
+   * @param availableIndex the sender's last entry that is committed and durable
+   */
+  record LogChunk(long term, long fromIndex, List<LogEntry> entries, long availableIndex)
+      implements Message {}
+
+  /**
+   * Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. {@code
+   * lastEntryDigest} is null if the sender does not know it.
+   */
+  record SnapshotOffer(
+      long term, SnapshotDescriptor snapshot, @Wire.Fixed @Nullable Long lastEntryDigest)
+      implements Message {}
+
+  record SnapshotChunkRequest(
+      SnapshotDescriptor snapshot, long offset, @Wire.Range(min = 1) int maxBytes)
+      implements Message {}
+
+  /** Has empty {@code data} if the snapshot has been deleted. */
+  record SnapshotChunk(SnapshotDescriptor snapshot, long offset, byte[] data) implements Message {}
+
+  /** Asks for the extent within {@code gap} that ends at its last index. */
+  record FeedExtentRequest(IndexSet.Range gap) implements FeedRequest {}
+
+  /** Has a null {@code extent} if the sender no longer stores it. */
+  record FeedExtentReply(IndexSet.Range gap, @Nullable FeedExtent extent) implements FeedMessage {}
+
+  /** {@code offset} counts from the start of {@code extent}. */
+  record FeedChunkRequest(
+      FeedExtent extent,
+      @Wire.Range long offset,
+      @Wire.Range(min = 1, max = FeedRequest.MAX_BYTES) int maxBytes)
+      implements FeedRequest {}
+
+  /** Has empty {@code data} if the segment has been deleted. */
+  record FeedChunk(FeedExtent extent, @Wire.Range long offset, byte[] data)
+      implements FeedMessage {}
+
+  /** Asks for records on behalf of a client. */
+  record FeedReadRequest(
+      @Wire.Range(min = 1) long fromIndex,
+      @Wire.Range(min = 1) int maxCount,
+      @Wire.Range(min = 1, max = FeedRequest.MAX_BYTES) int maxBytes)
+      implements FeedRequest {}
+
+  /** Defers retention from {@code fromIndex} on, for a backup. */
+  record FeedPin(@Wire.Range(min = 1) long fromIndex) implements FeedMessage {}
+
+  /** Asks where the committed terms up to {@code maxTerm} end. */
+  record TermEndsRequest(long maxTerm) implements FeedMessage {}
+
+  /** The last committed entry that the sender has recorded of each requested term. */
+  record TermEndsReply(List<LogPosition> termEnds) implements FeedMessage {}
+
+  /** Has no {@code records} if the sender does not store {@code fromIndex}. */
+  record FeedReadReply(@Wire.Range(min = 1) long fromIndex, List<AppliedEntry> records)
+      implements FeedMessage {}
+
+  /**
+   * Answers a {@link FeedReadRequest} whose first record needs several messages.
+   *
+   * @param checksum the CRC-32C of the encoded entry, followed by the result
+   */
+  record FeedRecordHeader(
+      LogPosition position,
+      AppliedEntry.Disposition disposition,
+      @Wire.Range(min = 1, max = LogEntry.MAX_ENCODED_BYTES) int entryBytes,
+      @Wire.Range(max = Integer.MAX_VALUE - LogEntry.MAX_ENCODED_BYTES) int resultBytes,
+      @Wire.Signed long checksum)
+      implements FeedMessage {}
+
+  /** Asks for a part of the record {@code index}: of its encoded entry, followed by its result. */
+  record FeedResultRequest(@Wire.Range(min = 1) long index, int offset) implements FeedRequest {}
+
+  /** Has empty {@code data} if the sender does not store {@code index}. */
+  record FeedResultChunk(@Wire.Range(min = 1) long index, int offset, byte[] data)
+      implements FeedMessage {}
+}

@@ -1,0 +1,266 @@
+package io.sunlog.core.state.durable;
+
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.tuning.Plan;
+
+/** The current term, and what this replica knows of its leader. */
+public final class TermState {
+  private static final long PRE_VOTE_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final Metadata metadata;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceLeaderMessage;
+  private final ReplicaContext.MinimumWait withholdingAfterStart;
+  private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
+  private final ReplicaContext.Stopwatch sinceFastTerm;
+  private final ReplicaContext.Stopwatch sinceTermStart;
+  private final ReplicaContext.Stopwatch sinceVote;
+  private long leaseNanos = Timeouts.MAX_LEASE_NANOS;
+  private long stallAllowanceNanos;
+  private long leaderMessageCount;
+  private int lastMessageSender = Membership.NO_REPLICA;
+  private long lastFastTerm = -1;
+  private int leader = Membership.NO_REPLICA;
+  private int suspect = Membership.NO_REPLICA;
+  private int votedCandidate = Membership.NO_REPLICA;
+  private long leaderTakeoverIndex;
+  private long highestKnownCommitIndex;
+  private long commitIndexObservationTerm;
+  private int quorumReaders;
+  private boolean promisesSuspended;
+
+  public TermState(ReplicaContext context, Metadata metadata) {
+    this.context = context;
+    this.metadata = metadata;
+    sinceStart = context.startStopwatch();
+    sinceLeaderMessage = context.createStopwatch();
+    sinceFastTerm = context.createStopwatch();
+    sinceTermStart = context.createStopwatch();
+    sinceVote = context.createStopwatch();
+    withholdingAfterStart = context.startMinimumWait(Timeouts.MAX_LEASE_NANOS);
+    withholdingAfterLeaderMessage = context.startMinimumWait(0);
+  }
+
+  public long getTerm() {
+    return metadata.getTerm();
+  }
+
+  /** Enters {@code term} if it is later than the current one. */
+  public void observeTerm(long term) {
+    if (term > getTerm()) {
+      metadata.raiseTerm(term);
+      sinceTermStart.restart();
+      suspect = Membership.NO_REPLICA;
+      votedCandidate = Membership.NO_REPLICA;
+      leader = Membership.NO_REPLICA;
+      leaderTakeoverIndex = 0;
+    }
+  }
+
+  /** Like {@link #observeTerm}, for a {@code term} that a fast ballot began. */
+  public void observeFastTerm(long term) {
+    observeTerm(term);
+    if (term > lastFastTerm) {
+      lastFastTerm = term;
+      // A replica that has been absent does not know when the term began.
+      if (!sinceLeaderMessage.hasElapsed(Timeouts.MAX_LEASE_NANOS)) {
+        sinceFastTerm.restart();
+      }
+    }
+  }
+
+  public boolean isFastTerm() {
+    return lastFastTerm == getTerm();
+  }
+
+  public boolean hasEnteredFastTermWithin(long intervalNanos) {
+    return !sinceFastTerm.hasElapsed(intervalNanos);
+  }
+
+  /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
+  public int getLeader() {
+    return leader;
+  }
+
+  /**
+   * Records that {@code replica} took over the current term at {@code takeoverIndex}. Returns
+   * false, and changes nothing, if a later leader of the term is known.
+   */
+  public boolean observeLeader(int replica, long takeoverIndex) {
+    if (takeoverIndex < leaderTakeoverIndex) {
+      return false;
+    }
+    leader = replica;
+    leaderTakeoverIndex = takeoverIndex;
+    if (commitIndexObservationTerm < getTerm()) {
+      // Only a lost commit is beyond a later leader's log, and this replica would wait for it.
+      highestKnownCommitIndex = Math.min(highestKnownCommitIndex, takeoverIndex - 1);
+    }
+    return true;
+  }
+
+  /** Returns the leader of the current term that this replica considers failed, or no replica. */
+  public int getSuspect() {
+    return suspect;
+  }
+
+  public void setSuspect(int suspect) {
+    this.suspect = suspect;
+  }
+
+  public void recordVote(int candidate) {
+    votedCandidate = candidate;
+    sinceVote.restart();
+  }
+
+  /** Returns whether the current term is new, and its leader's first message may be on its way. */
+  public boolean isElectionInProgress() {
+    return leaderTakeoverIndex == 0 && !sinceTermStart.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  /**
+   * Returns the leader, or the candidate that this replica has just voted for, or no replica.
+   * Writes that wait at the winner are committed with its first entry.
+   */
+  public int getExpectedLeader() {
+    return leaderTakeoverIndex == 0 && !sinceVote.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS)
+        ? votedCandidate
+        : leader;
+  }
+
+  /** Returns whether this replica keeps proposals, because it may be about to win an election. */
+  public boolean holdsProposals() {
+    if (votedCandidate == context.getSelf() && leaderTakeoverIndex == 0) {
+      return !sinceVote.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS);
+    }
+    return suspect != Membership.NO_REPLICA
+        || (isElectionInProgress() && votedCandidate == Membership.NO_REPLICA);
+  }
+
+  public void forgetLeader() {
+    leader = Membership.NO_REPLICA;
+  }
+
+  /** Records that a message was sent in the leader role, by or to this replica. */
+  public void recordLeaderMessage() {
+    sinceLeaderMessage.restart();
+    leaderMessageCount++;
+    promisesSuspended = false;
+    lastMessageSender = leader;
+    withholdingAfterLeaderMessage.extendTo(leaseNanos);
+  }
+
+  public int getLastMessageSender() {
+    return lastMessageSender;
+  }
+
+  public long getLeaderMessageCount() {
+    return leaderMessageCount;
+  }
+
+  /** Returns the duration of this replica's new promises and renewals. */
+  public long getLeaseNanos() {
+    return leaseNanos;
+  }
+
+  public void setLeaseNanos(long leaseNanos) {
+    this.leaseNanos = leaseNanos;
+  }
+
+  /** Returns the time since a leader's message, or {@link Long#MAX_VALUE} if there was none. */
+  public long getLeaderSilenceNanos() {
+    return sinceLeaderMessage.getElapsedNanos();
+  }
+
+  public boolean hasRecentLeaderMessage() {
+    return leader != Membership.NO_REPLICA
+        && !sinceLeaderMessage.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  /** Returns whether there was neither a leader's message nor a start for {@code timeoutNanos}. */
+  public boolean isLeaderSilentFor(long timeoutNanos) {
+    return sinceLeaderMessage.hasElapsed(timeoutNanos) && hasRunFor(timeoutNanos);
+  }
+
+  /**
+   * Returns whether a pre-vote may be asked for or granted. It changes no state, so it need not
+   * wait for the leases to expire, and its round trip adds nothing to an outage.
+   */
+  public boolean allowsPreVote() {
+    return sinceLeaderMessage.hasElapsed(Math.max(PRE_VOTE_TIMEOUT_NANOS, stallAllowanceNanos))
+        && hasRunFor(Timeouts.MAX_LEASE_NANOS);
+  }
+
+  /** Sets the silence that may be only a stall of the leader, and so allows no pre-vote. */
+  public void setStallAllowanceNanos(long stallAllowanceNanos) {
+    this.stallAllowanceNanos = stallAllowanceNanos;
+  }
+
+  private boolean hasRunFor(long timeoutNanos) {
+    return sinceStart.hasElapsed(timeoutNanos);
+  }
+
+  /** Returns whether the promises of this start of the replica, and of earlier ones, have ended. */
+  public boolean allowsVote() {
+    return withholdingAfterLeaderMessage.hasEnded() && withholdingAfterStart.hasEnded();
+  }
+
+  /** Like {@link #allowsVote}, and otherwise requests a flush for the end of the withholding. */
+  public boolean allowsVoteOrRequestsFlush() {
+    if (getVoteLeaseNanos() > 0) {
+      context.requestFlushBy(context.getNowNanos() + getVoteLeaseNanos());
+    }
+    return allowsVote();
+  }
+
+  /** Returns how much longer a leader's last message is certain to prevent this replica's vote. */
+  public long getVoteLeaseNanos() {
+    return promisesSuspended ? 0 : withholdingAfterLeaderMessage.getRemainingNanos();
+  }
+
+  /** Makes {@link #getVoteLeaseNanos} return 0 until a leader's next message. */
+  public void suspendPromises() {
+    promisesSuspended = true;
+  }
+
+  public boolean arePromisesSuspended() {
+    return promisesSuspended;
+  }
+
+  /** Call it only once promises have been suspended for longer than any of them lasts. */
+  public void endVoteLease() {
+    withholdingAfterStart.restart(0);
+    withholdingAfterLeaderMessage.restart(0);
+  }
+
+  /** Returns the highest commit index that a leader has announced; the log may end before it. */
+  public long getHighestKnownCommitIndex() {
+    return highestKnownCommitIndex;
+  }
+
+  /** Enters another epoch, whose log may end before {@link #highestKnownCommitIndex}. */
+  public void enterEpoch(Epoch epoch) {
+    if (epoch.term() != metadata.getEpoch().term()) {
+      highestKnownCommitIndex = 0;
+    }
+    metadata.enterEpoch(epoch);
+  }
+
+  public void observeCommitIndex(long commitIndex) {
+    commitIndexObservationTerm = getTerm();
+    highestKnownCommitIndex = Math.max(highestKnownCommitIndex, commitIndex);
+  }
+
+  /** Returns the latest known {@link Plan#quorumReaders}. */
+  public int getQuorumReaders() {
+    return quorumReaders;
+  }
+
+  public void setQuorumReaders(int quorumReaders) {
+    this.quorumReaders = quorumReaders;
+  }
+}

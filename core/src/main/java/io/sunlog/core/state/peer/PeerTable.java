@@ -1,0 +1,393 @@
+package io.sunlog.core.state.peer;
+
+import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.message.Candidacy;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.tuning.Observation;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The latest heartbeat of each peer, and the state of the link to it. */
+public final class PeerTable {
+  /** A longer interval between two replies is an outage, which predicts no further stall. */
+  public static final long MAX_STALL_NANOS = 6000 * Timeouts.MILLISECOND;
+
+  /** A round-trip estimate is the least of this many samples, which discards pauses. */
+  private static final int ROUND_TRIP_SAMPLE_COUNT = 8;
+
+  private static final class Peer {
+    final ReplicaContext.Stopwatch sinceReply;
+    final int[] samplesMicros = new int[ROUND_TRIP_SAMPLE_COUNT];
+    final ResponseWindow responses = new ResponseWindow();
+    int nextSample;
+    int roundTripMicros = Integer.MAX_VALUE;
+    long bootId;
+    long heartbeatCount;
+    long leaderContactNanos;
+    long stallNanos;
+    long stallEndNanos;
+
+    /** The end of its last restart or long silence. Earlier heartbeats measure only that outage. */
+    long outageEndNanos;
+
+    Message.@Nullable Heartbeat heartbeat;
+    VersionReport versions = VersionReport.NONE;
+
+    /** False from a restart until the next reply. */
+    boolean repliedSinceStart;
+
+    boolean diskReliable;
+
+    Peer(ReplicaContext.Stopwatch sinceReply) {
+      this.sinceReply = sinceReply;
+      Arrays.fill(samplesMicros, Integer.MAX_VALUE);
+    }
+  }
+
+  private final ReplicaContext context;
+  private final Peer[] peers;
+  private final int[] peersByDistance;
+  private final RequestRates requestRates;
+  private final LogTimeBounds logTimes;
+  private final ReportedHeaps heaps;
+  private int excludedPeers = ReplicaSets.EMPTY;
+
+  public PeerTable(ReplicaContext context) {
+    this.context = context;
+    logTimes = new LogTimeBounds(context);
+    heaps = new ReportedHeaps(context);
+    peers = new Peer[context.getReplicaCount()];
+    Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
+    peersByDistance =
+        IntStream.range(0, peers.length).filter(peer -> peer != context.getSelf()).toArray();
+    requestRates =
+        new RequestRates(
+            peers.length, gateway -> gateway == context.getSelf() || isConnected(gateway));
+  }
+
+  public LogTimeBounds getLogTimes() {
+    return logTimes;
+  }
+
+  public ReportedHeaps getHeaps() {
+    return heaps;
+  }
+
+  /** Returns the versions in the last reply of {@code peer}. */
+  public VersionReport getVersions(int peer) {
+    return peers[peer].versions;
+  }
+
+  public RequestRates getRequestRates() {
+    return requestRates;
+  }
+
+  public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
+    Peer peer = peers[sender];
+    if (peer.heartbeat == null
+        || peer.bootId != bootId
+        || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
+      if (peer.bootId != bootId) {
+        peer.repliedSinceStart = false;
+        peer.stallNanos = 0;
+        peer.outageEndNanos = context.getNowNanos();
+      }
+      peer.bootId = bootId;
+      peer.heartbeat = heartbeat;
+      peer.heartbeatCount++;
+      requestRates.recordLoad(sender, heartbeat.load());
+    }
+  }
+
+  /** Discards all that {@code peer} has reported. */
+  public void forgetPeer(int peer) {
+    peers[peer] = new Peer(context.createStopwatch());
+  }
+
+  /** Records the reply to a heartbeat of this start of the replica. */
+  public void recordReply(int sender, Message.HeartbeatReply reply) {
+    long sentNanos = reply.sentNanos();
+    Peer peer = peers[sender];
+    if (peer.sinceReply.hasElapsed(ResponseWindow.DURATION_NANOS)) {
+      peer.outageEndNanos = context.getNowNanos();
+    }
+    if (peer.repliedSinceStart
+        && !hasRecentReply(sender)
+        && !peer.sinceReply.hasElapsed(MAX_STALL_NANOS)) {
+      peer.stallNanos = peer.sinceReply.getElapsedNanos();
+      peer.stallEndNanos = context.getNowNanos();
+    }
+    peer.sinceReply.restart();
+    logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
+    logTimes.recordLeaderBound(sentNanos, reply.unreachableLogTimeMillis());
+    heaps.recordHeap(sender, reply.heapBytes());
+    peer.versions = reply.versions();
+    peer.repliedSinceStart = true;
+    peer.diskReliable = reply.disk().reliable();
+    peer.leaderContactNanos = sentNanos + reply.voteLeaseNanos() - reply.leaseNanos();
+    peer.samplesMicros[peer.nextSample] =
+        Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
+    if (sentNanos - peer.outageEndNanos >= 0) {
+      peer.responses.recordResponse(peer.samplesMicros[peer.nextSample], context.getNowNanos());
+    }
+    peer.nextSample = (peer.nextSample + 1) % ROUND_TRIP_SAMPLE_COUNT;
+    peer.roundTripMicros = Integer.MAX_VALUE;
+    for (int sample : peer.samplesMicros) {
+      peer.roundTripMicros = Math.min(peer.roundTripMicros, sample);
+    }
+    sortByDistance();
+  }
+
+  /** Returns the boot id of the peer's latest heartbeat, or 0 if there was none. */
+  public long getBootId(int peer) {
+    return peers[peer].bootId;
+  }
+
+  /** Returns the coverage in the last heartbeat of {@code peer}, which is empty without one. */
+  public FeedCoverage getFeed(int peer) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat == null ? FeedCoverage.EMPTY : heartbeat.feed();
+  }
+
+  public long getHeartbeatCount(int peer) {
+    return peers[peer].heartbeatCount;
+  }
+
+  public Message.@Nullable Heartbeat getLastHeartbeat(int peer) {
+    return peers[peer].heartbeat;
+  }
+
+  /**
+   * Returns whether {@code peer} counts as disconnected. Its heartbeats and proxied requests are
+   * still handled.
+   */
+  public boolean isExcluded(int peer) {
+    return ReplicaSets.contains(excludedPeers, peer);
+  }
+
+  void setExcludedPeers(int replicas) {
+    excludedPeers = replicas;
+  }
+
+  /** Returns whether {@code peer} has replied recently, and is not excluded. */
+  public boolean isConnected(int peer) {
+    return hasRecentReply(peer) && !isExcluded(peer);
+  }
+
+  /**
+   * Returns whether {@code peer} has answered no heartbeat that was sent within {@code ageNanos}.
+   */
+  public boolean isLastAnsweredHeartbeatOlderThan(int peer, long ageNanos) {
+    return peers[peer].sinceReply.hasElapsed(ageNanos - getLastRoundTripMicros(peer) * 1000L);
+  }
+
+  private boolean hasRecentReply(int peer) {
+    return !peers[peer].sinceReply.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  /** Returns whether {@code peer} is connected and its heartbeat meets {@code condition}. */
+  public boolean isConnected(int peer, Predicate<Message.Heartbeat> condition) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat != null && isConnected(peer) && condition.test(heartbeat);
+  }
+
+  /**
+   * Returns an upper bound on the time since a connected voter received a leader's message,
+   * provided that it still withheld its vote in its last reply.
+   */
+  public long getLeaderSilenceNanos(int peer) {
+    return context.getNowNanos() - peers[peer].leaderContactNanos;
+  }
+
+  /** Returns whether {@code peer} is connected, and its disk is neither flagged nor an old copy. */
+  public boolean hasReliableDisk(int peer) {
+    return isConnected(peer) && peers[peer].diskReliable;
+  }
+
+  public boolean isConnectedVoter(int peer) {
+    return isConnected(peer, heartbeat -> heartbeat.voterState() == VoterState.VOTER);
+  }
+
+  /** Returns whether {@code peer} is a connected voter that can make writes durable. */
+  public boolean isHealthy(int peer) {
+    return isConnected(peer) && hasReportedHealthy(peer);
+  }
+
+  /** As {@link #isHealthy}, by the last heartbeat of {@code peer}, whatever its age. */
+  public boolean hasReportedHealthy(int peer) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat != null
+        && heartbeat.voterState() == VoterState.VOTER
+        && !heartbeat.diskStalled();
+  }
+
+  /**
+   * Returns the last interval between two replies of one start of {@code peer} that exceeded the
+   * contact timeout, or 0 once a repetition of it should have ended.
+   */
+  public long getRecentStallNanos(int peer) {
+    long stallNanos = peers[peer].stallNanos;
+    long retentionNanos =
+        Math.min(2 * stallNanos + Timeouts.CONTACT_TIMEOUT_NANOS, MAX_STALL_NANOS);
+    return context.getNowNanos() - peers[peer].stallEndNanos < retentionNanos ? stallNanos : 0;
+  }
+
+  /** Returns whether a peer reports an election quorum of replicas other than this one. */
+  public boolean canElectWithoutThisReplica() {
+    return hasConnectedPeer(this::reachesQuorumWithoutThisReplica);
+  }
+
+  /** A replica that only the sender of {@code heartbeat} reaches is assumed to be healthy. */
+  private boolean reachesQuorumWithoutThisReplica(Message.Heartbeat heartbeat) {
+    return heartbeat.electable()
+        && countPeers(
+                peer ->
+                    heartbeat.roundTripMicros()[peer] != Observation.UNREACHABLE
+                        && (isHealthy(peer) || !hasRecentReply(peer)))
+            >= context.getMembership().getElectionQuorum();
+  }
+
+  public int countPeers(IntPredicate condition) {
+    int count = 0;
+    for (int peer : peersByDistance) {
+      count += condition.test(peer) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the number of connected peers whose heartbeats meet {@code condition}. */
+  public int countConnectedPeers(Predicate<Message.Heartbeat> condition) {
+    return countPeers(peer -> isConnected(peer, condition));
+  }
+
+  public boolean hasConnectedPeer(Predicate<Message.Heartbeat> condition) {
+    return countConnectedPeers(condition) > 0;
+  }
+
+  public boolean areAllConnected() {
+    return countPeers(this::isConnected) == peersByDistance.length;
+  }
+
+  /** Returns whether this replica and its healthy peers are an election quorum. */
+  public boolean hasHealthyElectionQuorum() {
+    return 1 + countPeers(this::isHealthy) >= context.getMembership().getElectionQuorum();
+  }
+
+  /** Returns the set of the peers that meet {@code condition}. */
+  public int findPeers(IntPredicate condition) {
+    return findNearestPeers(peers.length, condition);
+  }
+
+  /** Returns the set of the {@code count} nearest peers that meet {@code condition}, or fewer. */
+  public int findNearestPeers(int count, IntPredicate condition) {
+    int found = ReplicaSets.EMPTY;
+    for (int peer : peersByDistance) {
+      if (ReplicaSets.countMembers(found) < count && condition.test(peer)) {
+        found |= ReplicaSets.of(peer);
+      }
+    }
+    return found;
+  }
+
+  /** Returns the nearest peer that meets {@code condition}, or {@link Membership#NO_REPLICA}. */
+  public int findNearestPeer(IntPredicate condition) {
+    int found = findNearestPeers(1, condition);
+    return found == ReplicaSets.EMPTY
+        ? Membership.NO_REPLICA
+        : Integer.numberOfTrailingZeros(found);
+  }
+
+  /** Returns the best of the connected peers that meet {@code condition}, or none. */
+  public Candidacy findBestCandidacy(Predicate<Message.Heartbeat> condition) {
+    Candidacy best = Candidacy.NONE;
+    for (int peer : peersByDistance) {
+      Message.Heartbeat heartbeat = peers[peer].heartbeat;
+      if (heartbeat != null && isConnected(peer, condition)) {
+        Candidacy candidacy = heartbeat.getCandidacy(peer);
+        best = candidacy.isBetterThan(best) ? candidacy : best;
+      }
+    }
+    return best;
+  }
+
+  /** Returns the round trip to {@code replica}, or {@link Observation#UNREACHABLE}. */
+  public int getRoundTripMicros(int replica) {
+    if (replica == context.getSelf()) {
+      return 0;
+    }
+    return hasRecentReply(replica) ? peers[replica].roundTripMicros : Observation.UNREACHABLE;
+  }
+
+  /** Returns the latest sample, or {@link Integer#MAX_VALUE} if there was none. */
+  public int getLastRoundTripMicros(int peer) {
+    return peers[peer]
+        .samplesMicros[Math.floorMod(peers[peer].nextSample - 1, ROUND_TRIP_SAMPLE_COUNT)];
+  }
+
+  public int[] getAllRoundTripsMicros() {
+    int[] roundTrips = new int[peers.length];
+    Arrays.setAll(roundTrips, this::getRoundTripMicros);
+    return roundTrips;
+  }
+
+  /** See {@link Message.Heartbeat#jitterMillis}. */
+  public int[] getAllJittersMillis() {
+    int[] jitters = new int[peers.length];
+    for (int peer : peersByDistance) {
+      int slowestMicros = peers[peer].responses.getMaximumMicros(context.getNowNanos());
+      jitters[peer] = Math.max(0, slowestMicros - peers[peer].roundTripMicros) / 1000;
+    }
+    return jitters;
+  }
+
+  /** Returns the longest round trip to a connected member of the set {@code replicas}. */
+  public long getLongestRoundTripNanos(int replicas) {
+    int longestMicros = 0;
+    for (int peer : peersByDistance) {
+      if (ReplicaSets.contains(replicas, peer) && !isExcluded(peer)) {
+        longestMicros = Math.max(longestMicros, getRoundTripMicros(peer));
+      }
+    }
+    return longestMicros * 1000L;
+  }
+
+  /**
+   * Returns the mean write time of the slowest of the {@code quorumSize} fastest voters' disks, or
+   * 0 without that many.
+   */
+  public int computeQuorumSyncMicros(int quorumSize, int ownSyncMicros) {
+    IntStream peerMicros =
+        Arrays.stream(peersByDistance)
+            .filter(this::isConnectedVoter)
+            .map(peer -> Objects.requireNonNull(peers[peer].heartbeat).syncMicros());
+    return IntStream.concat(IntStream.of(ownSyncMicros), peerMicros)
+        .sorted()
+        .skip(quorumSize - 1L)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** An insertion sort, as at most one peer is out of order. */
+  private void sortByDistance() {
+    for (int sorted = 1; sorted < peersByDistance.length; sorted++) {
+      int peer = peersByDistance[sorted];
+      int slot = sorted;
+      while (slot > 0
+          && peers[peersByDistance[slot - 1]].roundTripMicros > peers[peer].roundTripMicros) {
+        peersByDistance[slot] = peersByDistance[slot - 1];
+        slot--;
+      }
+      peersByDistance[slot] = peer;
+    }
+  }
+}

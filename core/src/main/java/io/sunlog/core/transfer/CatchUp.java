@@ -1,0 +1,343 @@
+package io.sunlog.core.transfer;
+
+import io.sunlog.core.consensus.replication.Follower;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.peer.PeerTable;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Directs a follower's catch-up: selects a source, fetches its snapshot if it offers one and then
+ * its committed entries, and replaces a source that fails. The leader sends what is left.
+ */
+public final class CatchUp {
+  /** While commits wait, a source must send {@link #MIN_URGENT_CHUNKS} in this period. */
+  private static final long URGENT_PERIOD_NANOS = 1500 * Timeouts.MILLISECOND;
+
+  private static final int MIN_URGENT_CHUNKS = 8;
+
+  private static final long CONNECT_PERIOD_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final Follower follower;
+  private final SnapshotReceiver snapshotReceiver;
+  private final TransferTimer timer;
+  private final LagTrend lagTrend;
+  private final ReplicaContext.Stopwatch sincePeriodStart;
+  private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceLeaderConnected;
+  private int source = Membership.NO_REPLICA;
+  private int failedSources = ReplicaSets.EMPTY;
+  private TransferPacer pacer;
+
+  /** Null while no catch-up is in progress, or a snapshot is being fetched or installed. */
+  private @Nullable LogChunkReceiver logReceiver;
+
+  private boolean requestedByLeader;
+  private boolean snapshotInstalled;
+  private boolean urgent;
+  private int slowSourceCount;
+  private int lagIncreaseCount;
+  private long periodBytes;
+
+  public CatchUp(
+      ReplicaContext context,
+      LocalState local,
+      Follower follower,
+      SnapshotReceiver snapshotReceiver) {
+    this.context = context;
+    this.local = local;
+    this.follower = follower;
+    this.snapshotReceiver = snapshotReceiver;
+    timer = TransferTimer.createWithBackoff(context);
+    lagTrend = new LagTrend(context);
+    sincePeriodStart = context.createStopwatch();
+    sinceStart = context.startStopwatch();
+    sinceLeaderConnected = context.startStopwatch();
+    pacer = new TransferPacer(context);
+  }
+
+  /** Starts a catch-up, unless one is in progress. */
+  public void handleRequest(Message.CatchUpRequest request) {
+    requestedByLeader = true;
+    if (source == Membership.NO_REPLICA) {
+      failedSources = ReplicaSets.EMPTY;
+      snapshotInstalled = false;
+      slowSourceCount = 0;
+      urgent = request.urgent();
+      if (urgent || isEveryDistanceKnown() || findSource() != local.terms().getLeader()) {
+        switchSource(findSource());
+      }
+    } else if (urgent != request.urgent()) {
+      urgent = request.urgent();
+      startPeriod();
+    }
+  }
+
+  /**
+   * Starts an urgent catch-up from the nearest peer that has committed more, unless one from a
+   * connected source is in progress.
+   */
+  void startWithoutLeader() {
+    IntPredicate hasMoreCommits =
+        peer ->
+            local
+                .peers()
+                .isConnected(
+                    peer,
+                    heartbeat ->
+                        !heartbeat.diskStalled()
+                            && heartbeat.monitoring().commitIndex() > local.log().getCommitIndex());
+    if (source == Membership.NO_REPLICA || !hasMoreCommits.test(source)) {
+      snapshotInstalled = false;
+      urgent = true;
+      switchSource(TransferSources.findNearestSource(local, hasMoreCommits));
+    }
+  }
+
+  /**
+   * Starts a catch-up if a peer has later commits from a leader that this replica cannot reach.
+   * Proxied writes would otherwise be missing from its change feed.
+   */
+  public void startIfCutOffFromLeader() {
+    PeerTable peers = local.peers();
+    if (!peers.hasConnectedPeer(this::followsUnreachableLeader)) {
+      sinceLeaderConnected.restart();
+    } else if (source == Membership.NO_REPLICA
+        && sinceLeaderConnected.hasElapsed(CONNECT_PERIOD_NANOS)) {
+      if (findSource() == Membership.NO_REPLICA) {
+        failedSources = ReplicaSets.EMPTY;
+      }
+      int nextSource = findSource();
+      if (nextSource != Membership.NO_REPLICA
+          && peers.isConnected(
+              nextSource,
+              heartbeat -> heartbeat.monitoring().commitIndex() > local.log().getCommitIndex())) {
+        requestedByLeader = false;
+        snapshotInstalled = false;
+        urgent = false;
+        switchSource(nextSource);
+      }
+    }
+  }
+
+  /** Ends a transfer of entries that the leader has begun to send itself. */
+  public void observeAppend(Message.Append append) {
+    if (logReceiver != null
+        && !append.entries().isEmpty()
+        && append.previous().index() <= local.log().getCommitIndex()) {
+      switchSource(Membership.NO_REPLICA);
+    }
+  }
+
+  /** Counts a part of a response as progress, as one entry can take longer than the timeouts. */
+  public void recordPartialMessage(int sender) {
+    if (sender == source) {
+      timer.recordProgress();
+    }
+  }
+
+  public void handleSnapshotOffer(int sender, Message.SnapshotOffer offer) {
+    if (sender == source && logReceiver != null) {
+      // The pacer's base response time was that of other requests.
+      startTransfer();
+      snapshotReceiver.startTransfer(source, offer, pacer);
+    }
+  }
+
+  public void handleSnapshotChunk(int sender, Message.SnapshotChunk chunk) {
+    if (sender == source && snapshotReceiver.isFetching(chunk.snapshot())) {
+      if (chunk.data().length == 0) {
+        snapshotReceiver.cancelTransfer();
+        replaceSource();
+      } else {
+        recordProgress(snapshotReceiver.handleChunk(chunk));
+      }
+    }
+  }
+
+  /** Handles a chunk of the current term, whose leader therefore has all its entries. */
+  public void handleLogChunk(int sender, Message.LogChunk chunk) {
+    if (sender == source && logReceiver != null && !isLeader()) {
+      recordProgress(logReceiver.handleChunk(chunk));
+    }
+  }
+
+  public void advanceTime() {
+    if (source == Membership.NO_REPLICA) {
+      return;
+    }
+    if (snapshotReceiver.isInstalling()) {
+      startPeriod();
+    }
+    if (!pacer.hasPendingRequests()) {
+      // The transfer waits for this replica's disk, not for the source.
+      timer.recordProgress();
+    }
+    if (timer.hasSourceTimedOut() || checkUrgentPeriod() || checkLagTrend()) {
+      replaceSource();
+    }
+    if (timer.startAttemptIfDue()) {
+      pacer.cancelRequests();
+      snapshotReceiver.cancelRequests();
+      if (logReceiver != null) {
+        logReceiver.cancelRequests();
+      }
+    }
+  }
+
+  /** Sends the requests that the pacer allows. */
+  public void flush() {
+    if (source == Membership.NO_REPLICA) {
+      return;
+    }
+    if (isLeader()) {
+      switchSource(Membership.NO_REPLICA);
+    } else if (snapshotReceiver.isInstalling()) {
+      snapshotInstalled = true;
+    } else if (snapshotReceiver.isFetching()) {
+      snapshotReceiver.requestChunks(local.disk());
+    } else {
+      fetchLog();
+    }
+  }
+
+  private void fetchLog() {
+    if (logReceiver == null) {
+      startTransfer();
+      logReceiver =
+          new LogChunkReceiver(context, local.log(), follower, source, pacer, !snapshotInstalled);
+    }
+    if (!logReceiver.isComplete()) {
+      logReceiver.requestChunks();
+      return;
+    }
+    switchSource(Membership.NO_REPLICA);
+    int leader = local.terms().getLeader();
+    if (requestedByLeader && leader != Membership.NO_REPLICA) {
+      context.sendMessage(
+          leader, new Message.CatchUpReply(local.terms().getTerm(), local.log().getCommitIndex()));
+    }
+  }
+
+  /** Just after a start, the nearest follower may not have answered a heartbeat yet. */
+  private boolean isEveryDistanceKnown() {
+    return sinceStart.hasElapsed(CONNECT_PERIOD_NANOS) || local.peers().areAllConnected();
+  }
+
+  private boolean isLeader() {
+    return local.terms().getLeader() == context.getSelf();
+  }
+
+  private int findSource() {
+    int leader = local.terms().getLeader();
+    int preferredSource =
+        findSource(peer -> peer == leader || local.peers().isConnected(peer, this::isAhead));
+    return preferredSource != Membership.NO_REPLICA
+        ? preferredSource
+        : findSource(peer -> local.peers().isConnected(peer, this::isLastResortSource));
+  }
+
+  private int findSource(IntPredicate isEligible) {
+    return TransferSources.findNearestSource(local, isEligible.and(peer -> !hasFailed(peer)));
+  }
+
+  /** All peers that reach the leader may have slow links to it, and so not be serving. */
+  private boolean isLastResortSource(Message.Heartbeat heartbeat) {
+    return followsUnreachableLeader(heartbeat)
+        && !heartbeat.diskStalled()
+        && heartbeat.monitoring().commitIndex() > local.log().getCommitIndex();
+  }
+
+  private boolean isAhead(Message.Heartbeat heartbeat) {
+    return heartbeat.serving()
+        && !heartbeat.diskStalled()
+        && heartbeat.lastPosition().index() > local.log().getCommitIndex();
+  }
+
+  private boolean followsUnreachableLeader(Message.Heartbeat heartbeat) {
+    int leader = heartbeat.monitoring().leader();
+    return (heartbeat.serving() || heartbeat.electable())
+        && heartbeat.term() == local.terms().getTerm()
+        && leader != Membership.NO_REPLICA
+        && leader != context.getSelf()
+        && !local.peers().isConnected(leader);
+  }
+
+  private boolean hasFailed(int peer) {
+    return ReplicaSets.contains(failedSources, peer);
+  }
+
+  private void replaceSource() {
+    failedSources |= ReplicaSets.of(source);
+    if (findSource() == Membership.NO_REPLICA) {
+      failedSources = ReplicaSets.of(source);
+    }
+    int nextSource = findSource();
+    if (nextSource != Membership.NO_REPLICA) {
+      switchSource(nextSource);
+    }
+  }
+
+  private void switchSource(int nextSource) {
+    if (source == Membership.NO_REPLICA) {
+      lagIncreaseCount = 0;
+    }
+    source = nextSource;
+    startTransfer();
+  }
+
+  /** Ends the present transfer, of a snapshot or of entries, and resets the pacer and timers. */
+  private void startTransfer() {
+    snapshotReceiver.cancelTransfer();
+    logReceiver = null;
+    pacer = new TransferPacer(context);
+    timer.recordProgress();
+    lagTrend.discardSample();
+    startPeriod();
+  }
+
+  private void startPeriod() {
+    pacer.setUrgent(urgent);
+    sincePeriodStart.restart();
+    periodBytes = 0;
+  }
+
+  /** Returns whether a period has just ended in which commits waited for a slow source. */
+  private boolean checkUrgentPeriod() {
+    if (!urgent || !sincePeriodStart.hasElapsed(URGENT_PERIOD_NANOS)) {
+      return false;
+    }
+    boolean slow =
+        periodBytes < (long) MIN_URGENT_CHUNKS * context.getLimits().snapshotChunkBytes();
+    startPeriod();
+    // If more sources are slow than can be faulty, another would only restart the transfer.
+    return slow && slowSourceCount++ < context.getMembership().getToleratedFailures();
+  }
+
+  /** Returns whether the source has just been found to send its entries slower than it commits. */
+  private boolean checkLagTrend() {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(source);
+    if (urgent || logReceiver == null || heartbeat == null || follower.isBacklogFull()) {
+      lagTrend.discardSample();
+      return false;
+    }
+    // If more sources are slow than can be faulty, this replica's own link is the limit.
+    return lagTrend.checkIncrease(
+            heartbeat.monitoring().commitIndex() - local.log().getCommitIndex())
+        && lagIncreaseCount++ < context.getMembership().getToleratedFailures();
+  }
+
+  private void recordProgress(int sizeBytes) {
+    if (sizeBytes > 0) {
+      periodBytes += sizeBytes;
+      timer.recordProgress();
+    }
+  }
+}
