@@ -57,3 +57,17 @@ Both pass with seeds 1 to 8, with unchanged assertions. `intent-dropped-by-snaps
 `replaying-leader-follows-its-file` lets a new leader raise `w` to its file's minimum before it has applied the log. Its test restarted all replicas after the settings were committed, and passed with the bug.
 The rule is not redundant. If the first leader dies before it commits the initial settings, its successor has them in its log, and only its file in force.
 The new test scripts that. With the bug the successor appends `w=6`, with seeds 1 to 3.
+
+## Seed 1150: `INCOMPLETE_FEED` after a recovery
+
+Both survivors of four replicas had installed a snapshot at index 1070, which left the feed gap 1029 to 1070. The other two disks were isolated 0.1 s later, and then wiped, before any fetch.
+That is the documented loss of a feed record with all disks that have it; the state was intact. The campaign accepted it for single lost disks, but not in its disaster phase.
+It now accepts there only the indexes that a survivor has passed and that no survivor stores.
+
+## `ExpiredGapTest` on a fast machine
+
+Its replica must return after the peers' retention has passed the end of its feed. With idle cores the whole set-up took under 2 s, and both tests then failed. The probable cause is that the replica returned before the leader
+had counted it as disconnected, so that its large retention kept the retention index at 1. The set-up now waits for the leader's index; the assertions are unchanged.
+
+In that race a read from the start returns the old records, and then `log_compacted` at the gap, with the next index. 30b2e9ac started after the gap. The small replicas must overrun their size limit within the half second.
+Raising the index past every absent range was rejected: a range that was lost with its disks looks the same, and the larger replica would then delete records that its retention keeps.

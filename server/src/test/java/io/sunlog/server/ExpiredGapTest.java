@@ -87,12 +87,17 @@ class ExpiredGapTest {
         cluster.sendWrite(0, "/v1/log", "'data':'" + "A".repeat(32 << 10) + "'");
       }
     }
+    // The writes can end before the leader counts the stopped replica as disconnected.
+    waitUntil(
+        () ->
+            assertThat(cluster.getJson(0, "/v1/log").path("truncated_before").asLong())
+                .isGreaterThan(1));
     cluster.startReplica(RETURNING_REPLICA);
 
     waitUntil(
         () -> {
           JsonNode page = cluster.getJson(RETURNING_REPLICA, "/v1/log");
-          assertThat(page.path("truncated_before").asLong()).isGreaterThan(1);
+          assertThat(page.path("truncated_before").asLong()).as("%.300s", page).isGreaterThan(1);
           assertThat(page.path("next_index").asLong()).isGreaterThan(page.path("index").asLong());
         });
   }

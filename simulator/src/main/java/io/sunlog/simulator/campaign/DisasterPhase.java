@@ -2,6 +2,7 @@ package io.sunlog.simulator.campaign;
 
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ObservedEvent;
@@ -58,6 +59,7 @@ final class DisasterPhase {
         .getNetwork()
         .isolateReplicas(lostReplicas.stream().mapToInt(SimulatedReplica::getIndex).toArray());
     cluster.runFor(choices.drawDuration(10, leaderSurvives ? 5000 : 1500));
+    acceptSurvivorsGaps(lostReplicas);
     lostReplicas.forEach(SimulatedReplica::wipeDisk);
 
     cluster.getNetwork().healAllLinks();
@@ -66,6 +68,20 @@ final class DisasterPhase {
     recoverCluster();
     remainingCrashCount = 0;
     cluster.getReplicas().forEach(SimulatedReplica::cancelDiskFaults);
+  }
+
+  /** A survivor that has just installed a snapshot lacks records that only the lost disks store. */
+  private void acceptSurvivorsGaps(List<SimulatedReplica> lostReplicas) {
+    int lostSet = ReplicaSets.EMPTY;
+    long lastIndex = 0;
+    for (SimulatedReplica replica : cluster.getReplicas()) {
+      if (lostReplicas.contains(replica)) {
+        lostSet |= ReplicaSets.of(replica.getIndex());
+      } else if (replica.isRunning()) {
+        lastIndex = Math.max(lastIndex, replica.getFeedCoverage().lastIndex());
+      }
+    }
+    cluster.acceptFeedLoss(lostSet, lastIndex);
   }
 
   /** Confirms whenever no request is pending. Only a crash may make a recovery need another. */

@@ -127,7 +127,7 @@ final class MachineFaults {
       incompleteFeeds |= ReplicaSets.of(target);
       if (ReplicaSets.countMembers(incompleteFeeds)
           > cluster.getMembership().getToleratedFailures()) {
-        cluster.acceptFeedLoss(incompleteFeeds);
+        cluster.acceptFeedLoss(incompleteFeeds, Long.MAX_VALUE);
       }
       fault.accept(cluster.getReplica(target));
     }

@@ -392,14 +392,15 @@ public final class SimulatedCluster {
   /**
    * Lets entries be absent from all feeds, because the more than {@code f} {@code damagedReplicas}
    * have not fetched their feeds yet. This excludes the entries that another running replica
-   * stores.
+   * stores, and those after {@code maxIndex}.
    */
-  public void acceptFeedLoss(int damagedReplicas) {
+  public void acceptFeedLoss(int damagedReplicas, long maxIndex) {
     List<AppliedEntry> applied = getAppliedEntries();
     if (applied.isEmpty()) {
       return;
     }
-    IndexSet indexes = IndexSet.ofRange(1, applied.getLast().entry().getIndex());
+    IndexSet indexes =
+        IndexSet.ofRange(1, Math.min(maxIndex, applied.getLast().entry().getIndex()));
     for (SimulatedReplica replica : replicas) {
       if (replica.isRunning() && !ReplicaSets.contains(damagedReplicas, replica.getIndex())) {
         indexes = indexes.withoutIndexes(replica.getFeedCoverage().stored());
