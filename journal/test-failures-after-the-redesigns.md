@@ -62,12 +62,13 @@ The new test scripts that. With the bug the successor appends `w=6`, with seeds 
 
 Both survivors of four replicas had installed a snapshot at index 1070, which left the feed gap 1029 to 1070. The other two disks were isolated 0.1 s later, and then wiped, before any fetch.
 That is the documented loss of a feed record with all disks that have it; the state was intact. The campaign accepted it for single lost disks, but not in its disaster phase.
-It now accepts there only the indexes that a survivor has passed and that no survivor stores.
+It now accepts there only the indexes that a survivor has passed and that no survivor stores. That second reader noted that this also excuses an entry which another survivor has in its log, but not yet in its feed.
 
 ## `ExpiredGapTest` on a fast machine
 
 Its replica must return after the peers' retention has passed the end of its feed. With idle cores the whole set-up took under 2 s, and both tests then failed. The probable cause is that the replica returned before the leader
 had counted it as disconnected, so that its large retention kept the retention index at 1. The set-up now waits for the leader's index; the assertions are unchanged.
 
-In that race a read from the start returns the old records, and then `log_compacted` at the gap, with the next index. 30b2e9ac started after the gap. The small replicas must overrun their size limit within the half second.
+In that race a read from the start returns the old records, and then `log_compacted` at the gap, with the next index. 30b2e9ac started after the gap. A second reader (a model) found that the changed test no longer covered that case, and that backups then exit with 1.
+It also needs no race: a replica that lags while it stays connected gives the stored indexes 1 to 6 and 198 to 262. So this part of OTHER-31 stays open, with an expected failure in `RetentionTest`.
 Raising the index past every absent range was rejected: a range that was lost with its disks looks the same, and the larger replica would then delete records that its retention keeps.

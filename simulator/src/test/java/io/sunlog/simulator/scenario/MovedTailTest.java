@@ -14,6 +14,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.Recover;
+import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -148,7 +149,13 @@ class MovedTailTest extends Scenario {
   void recoveryIsRefusedUntilTheStateMachineOverridesMoveCommand() {
     overridesMoveCommand = false;
 
-    assertRefused(cluster.submitRequest(LONDON_1, new Recover(true)), "must override moveCommand");
+    int electionCount = getEvents(ProtocolEvent.ELECTION_STARTED).size();
+    Call request = cluster.submitRequest(LONDON_1, new Recover(true));
+    cluster.awaitCondition(
+        "an answer or an election",
+        () -> request.isDone() || getEvents(ProtocolEvent.ELECTION_STARTED).size() > electionCount);
+    assertThat(getEvents(ProtocolEvent.ELECTION_STARTED)).hasSize(electionCount);
+    assertRefused(request, "must override moveCommand");
 
     overridesMoveCommand = true;
     getReplica(TOKYO_2).restartProcess();

@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -11,18 +12,21 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message.FeedExtentRequest;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.cluster.FeedRead;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The retention index in the log, with equal and different limits. */
 class RetentionTest extends Scenario {
@@ -188,6 +192,24 @@ class RetentionTest extends Scenario {
       assertThat(getCoverage(replica).stored())
           .isEqualTo(IndexSet.ofRange(getRetentionIndex(), getCoverage(replica).lastIndex()));
     }
+  }
+
+  /** The largest replica stays connected, but gets no entries while the others expire them. */
+  @Test
+  @ExpectedToFail(value = "OTHER-31", withExceptions = AssertionError.class)
+  void feedStartsAfterAGapThatExpiredWhileTheLargestReplicaLagged() {
+    builder.setFeedRetentionBytes(replica -> replica == SEOUL ? LARGE_BYTES : SMALL_BYTES);
+    startClusterWithSale();
+    Rule delay =
+        network.dropMessages(
+            isTo(SEOUL).and(envelope -> envelope.message().getLane() != Lane.CONTROL));
+    appendRecords(256);
+    delay.releaseMessages();
+    cluster.runFor(ofSeconds(10));
+
+    FeedCoverage coverage = getCoverage(SEOUL);
+    assertThat(coverage.stored())
+        .isEqualTo(IndexSet.ofRange(coverage.getFirstIndex(), coverage.lastIndex()));
   }
 
   @Test

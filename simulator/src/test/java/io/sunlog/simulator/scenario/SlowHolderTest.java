@@ -286,9 +286,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   /** At 1 Mbit/s one batch takes 2.4 s, so only partial messages show that the holder runs. */
-  @Test
-  void saleSurvivesIfTheHoldersSharedQueueIsVerySlow() {
-    rollBackSeoulAndCapHolder(false);
+  @ParameterizedTest(name = "the holder reports the commit: {0}")
+  @ValueSource(booleans = {false, true})
+  void saleSurvivesIfTheHoldersSharedQueueIsVerySlow(boolean reportsCommit) {
+    rollBackSeoulAndCapHolder(reportsCommit);
     network.reportPartialMessagesOfCaps();
     network.capBandwidth(TOKYO_2, 125_000, ofMinutes(5));
 
