@@ -57,6 +57,10 @@ class ElectionTest extends Scenario {
       hideSuspicions(network);
     }
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    // A voter that has learned of the commit would refuse the shorter log for that reason too.
+    Rule commitReports =
+        network.dropMessages(
+            isFrom(TOKYO_1, TOKYO_2).and(isTo(SEOUL)).and(carriesEntry(_ -> true).negate()));
     sellSeat(TOKYO_1, SEAT);
     applyToReplicas(SimulatedReplica::losePower, TOKYO_1, TOKYO_2);
     network.healAllLinks();
@@ -68,6 +72,7 @@ class ElectionTest extends Scenario {
     assertThat(competingRequests).isNotEmpty();
     // Suspicions replace the pre-vote, so the holder then starts an election.
     assertThat(getEvents(hidesSuspicions ? ELECTION_STARTED : ELECTION_WON)).isEmpty();
+    commitReports.releaseMessages();
     seoulCampaign.releaseMessages();
     assertThat(awaitElection()).isEqualTo(SEOUL);
     healAndCheckHistory();

@@ -118,6 +118,18 @@ class FastElectionTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** Unlike an empty disk, it has the epoch, and so receives the ballot. */
+  @Test
+  void unverifiedDiskCastsNoFastVote() {
+    startClusterWithShortLinks();
+    network.dropMessages(isTo(TOKYO_1).and(hasType(HeartbeatReply.class)));
+    getReplica(TOKYO_1).losePower();
+    getReplica(TOKYO_1).startProcess();
+
+    assertFastWinner(TOKYO_2);
+    assertThat(getReporters(FAST_VOTE_CAST)).doesNotContain(TOKYO_1);
+  }
+
   @Test
   void learnerCastsNoFastVote() {
     startClusterWithShortLinks();

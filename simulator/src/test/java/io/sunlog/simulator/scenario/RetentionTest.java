@@ -60,6 +60,23 @@ class RetentionTest extends Scenario {
   }
 
   @Test
+  void restartedReplicaTakesTheIndexFromItsSnapshot() {
+    startClusterWithSale();
+    appendRecords(128);
+    builder.setFeedRetentionBytes(LARGE_BYTES);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    healCluster();
+    appendRecords(128);
+    long retentionIndex = getRetentionIndex();
+
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(getCoverage(SEOUL).retentionIndex()).isEqualTo(retentionIndex).isGreaterThan(1);
+  }
+
+  @Test
   void restartedReplicaKnowsTheIndexWithoutALeaderOrALaterSnapshot() {
     builder.setLimits(Limits.DEFAULT);
     startClusterWithSale();
