@@ -164,3 +164,20 @@ A later rule masked each in its test. Five rules still matter in a nearby case, 
 `catch-up-hides-better-leader` differs from the later rule only if the election needs the leader's own vote. With two replicas dead and a leader that hears only three lagging followers, the rule made it step down, and nobody was elected in 10 s. No seven replicas are connected there.
 
 `stall-restarts-candidate-wait` was compared on 96 patterns: two dead replicas, and a needed voter that stalls or is cut off for 0.55 to 3.2 s after each 8 to 700 ms. The time to the election was equal in 94, and differed by 1 and 2 ms in the others.
+
+## After the redesigns
+
+The eight survivors above have tests, or went with their rules. All 518 planted bugs then ran against their own tests only, and 509 were caught. New rules had masked the tests of the others, or their set-ups threw first.
+
+| Bug | Cause | Change |
+|---|---|---|
+| `vote-for-shorter-log` | The voter had learned of the commit, which refuses that log too | Its test drops the commit's reports |
+| `fast-vote-by-learner` | An empty disk has no epoch, and receives no ballot | A new test with an unverified disk |
+| `snapshot-omits-retention-index` | Its test passed with the bug; the cause was not traced | A new test restarts one replica from a later snapshot |
+| `later-term-confirms` | Probably no later term's reply reaches the scenario's leader: its first probes go only to its neighbour | It names `ReadRoundTest`, which catches it. The scenario no longer shows this rule |
+| `log-time-runs-ahead` | A new leader now discards up to 1 s of gain | The bug adds 3 s |
+| `probe-reply-serves-later-round` | It also broke the set-up's term confirmation | It spares those rounds |
+| `unmovable-tail-not-refused` | Its test saw only the replica's exception | The test asserts that no election starts |
+| `answered-heartbeats-not-checked`, `failed-leader-campaigns-during-fetch` | Not traced. The durable counter and the changed fetch of a tail may have made their rules redundant | **None: they survive their own tests.** The other scenarios and the seeds were not run against them |
+
+Each of the first seven is now caught, and its test passes without it.
