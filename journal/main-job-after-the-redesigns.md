@@ -17,3 +17,22 @@ The medians of the p99 differ by at most 0.4 ms, which is within the old code's 
 The [codec](derived-codec.md) was estimated at about 1%, from a hot loop; its boxing and cold caches may cost more in the replica. A profile should come before any fix.
 
 The coordinated restart from 30b2e9ac stopped writes for 4.6 and 4.9 s on that machine, with nine replicas and no lost order. The same script took 18.9 s with nine replicas on three contended cores.
+
+## After the testers' fixes and the move of the packages
+
+The same method, with ecc5f597. The host was busier, and its wait fell from run to run, which favours the second of each pair.
+
+| Run | Settled write p99 in Tokyo, Frankfurt, Virginia, ms | CPU s per million | Wait for the host's CPUs, s, with the failover run |
+|---|---|---|---|
+| 30b2e9ac, 1 | 42.7, 25.6, 85.4 | 120 | 210 |
+| ecc5f597, 1 | 40.4, 26.6, 83.0 | 123 | 192 |
+| 30b2e9ac, 2 | 38.7, 26.7, 81.6 | 114 | 44 |
+| ecc5f597, 2 | 37.6, 24.2, 80.8 | 107 | 10 |
+| 30b2e9ac, 3 | 38.0, 24.5, 81.0 | 112 | 3 |
+| ecc5f597, 3 | 38.6, 24.5, 80.9 | 114 | 2 |
+
+The quietest pair differs by 2% in CPU time, so the 5% above may be too high. `failover.yaml` at `--time-scale 0.3` followed each run. The longest write outage was 1.00 s after a kill and 1.29 s after a pause, against 0.99 and 1.29 s.
+All twelve histories were linearizable, with no unknown outcome.
+
+5,000 new seeds from 91,000,000 and 2,500 with `--profile rollbacks` from 92,000,000 then had four failures, all in the first group. None lost a committed entry or gave a stale read.
+Three are `INCOMPLETE_FEED` (LOSS-141): in each, a replica whose expiry index is at or below the missing index lacks it, as do all others. The fourth is `INTACT_DISK_FLAGGED` (HANG-111). They were not traced.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.simulator.invariant.RareState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   private static final int DEFAULT_SEED_COUNT = 2000;
@@ -43,6 +45,19 @@ class CampaignTest {
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.excludedCount()).isZero();
     assertThat(summary.seedCounts().get(RareState.OLD_DISK_REFUSED)).isGreaterThan(80);
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-141", withExceptions = AssertionError.class)
+  void feedKeepsWhatTheLargerRetentionsCover() {
+    assertThat(LongStream.of(91_000_253, 91_000_814, 91_001_153))
+        .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-111", withExceptions = AssertionError.class)
+  void intactReplicaDoesNotStopAsReverted() {
+    assertThat(Simulation.runSeed(91_003_804).violation()).isNull();
   }
 
   @Test
