@@ -10,8 +10,12 @@ import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.client.security.Credentials;
+import io.sunlog.client.transport.GrpcSeatConnection;
+import io.sunlog.client.transport.HttpSeatConnection;
+import io.sunlog.client.transport.SeatConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -163,6 +167,21 @@ public final class SunlogClient implements AutoCloseable {
     return new ChangeFeed(this, request);
   }
 
+  /** Follows the seats of an event. {@code listener} gets a snapshot, and then the changes. */
+  public SeatStream openSeatStream(String eventId, SeatStream.Listener listener) {
+    return openSeatStream(StreamSeatsRequest.newBuilder().setEventId(eventId).build(), listener);
+  }
+
+  /** Follows the seats of an event from the resume token of {@code request}, if it has one. */
+  public SeatStream openSeatStream(StreamSeatsRequest request, SeatStream.Listener listener) {
+    if (isClosed()) {
+      throw new IllegalStateException("the client is closed");
+    }
+    SeatStream stream = new SeatStream(this, group.next(), request, listener);
+    stream.startAttempt();
+    return stream;
+  }
+
   /** Returns the configured endpoints. */
   public List<Endpoint> getEndpoints() {
     return dispatcher.getGateways().stream().map(gateway -> gateway.endpoint).toList();
@@ -184,10 +203,15 @@ public final class SunlogClient implements AutoCloseable {
 
   /** Throws {@link SunlogException} if no replica is usable with this client's credentials. */
   void requireAcceptedCredentials() {
-    Response refusal = dispatcher.getRouter().getRefusal();
+    Response refusal = findRefusal();
     if (refusal != null) {
       throw new SunlogException(refusal);
     }
+  }
+
+  /** Returns the replicas' refusal of this client's credentials, or null. */
+  @Nullable Response findRefusal() {
+    return dispatcher.getRouter().getRefusal();
   }
 
   boolean isClosed() {
@@ -221,6 +245,18 @@ public final class SunlogClient implements AutoCloseable {
         ? new PollingPageSource(this, endpoint, request)
         : new StreamingPageSource(
             endpoint, credentials, group.next(), SunlogGrpc.getStreamLogMethod(), request);
+  }
+
+  SeatConnection openSeatConnection(
+      Endpoint endpoint,
+      EventLoop ioLoop,
+      StreamSeatsRequest request,
+      SeatConnection.Listener listener) {
+    return transport == Transport.HTTP
+        ? new HttpSeatConnection(
+            endpoint.host(), endpoint.port(), credentials, ioLoop, request, listener)
+        : new GrpcSeatConnection(
+            endpoint.host(), endpoint.port(), credentials, ioLoop, request, listener);
   }
 
   PageSource openBackupStream(Endpoint endpoint, BackupRequest request) {

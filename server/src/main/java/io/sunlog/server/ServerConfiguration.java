@@ -7,6 +7,7 @@ import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsFiles;
 import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.security.CorsOrigins;
 import io.sunlog.server.security.TokenStore;
 import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
@@ -31,7 +32,8 @@ public record ServerConfiguration(
     InetSocketAddress grpcAddress,
     InetSocketAddress httpAddress,
     @Nullable TokenStore tokens,
-    @Nullable Path file) {
+    @Nullable Path file,
+    CorsOrigins corsOrigins) {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   public static final int MAX_PATH_LENGTH = 4096;
@@ -39,7 +41,7 @@ public record ServerConfiguration(
   /** Configures a server without tokens. */
   public ServerConfiguration(
       NodeConfiguration node, InetSocketAddress grpcAddress, InetSocketAddress httpAddress) {
-    this(node, grpcAddress, httpAddress, null, null);
+    this(node, grpcAddress, httpAddress, null, null, CorsOrigins.NONE);
   }
 
   /** Like {@link #load(Path, boolean)}, without {@code insecure}. */
@@ -107,11 +109,12 @@ public record ServerConfiguration(
         Addresses.resolveAddress(listen.getValue("grpc")),
         Addresses.resolveAddress(listen.getValue("http")),
         security.tokens(),
-        file);
+        file,
+        settings.corsOrigins());
   }
 
   public ClientSecurity getClientSecurity() {
-    return new ClientSecurity(node.tls(), tokens);
+    return new ClientSecurity(node.tls(), tokens, corsOrigins);
   }
 
   /**
@@ -217,7 +220,8 @@ public record ServerConfiguration(
             resolveReadableFile(file, security.getValue("key_file")));
     return new ClientSecurity(
         new ReplicaTls(files, clusterId, replicaId),
-        new TokenStore(resolveReadableFile(file, security.getValue("tokens_file"))));
+        new TokenStore(resolveReadableFile(file, security.getValue("tokens_file"))),
+        CorsOrigins.NONE);
   }
 
   private static Path resolveReadableFile(Path file, YamlValue value) {

@@ -4,6 +4,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Limits;
 import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.server.security.CorsOrigins;
 import io.sunlog.server.translation.PolicyTranslator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,11 +15,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The {@code settings} of a configuration file. */
-public record Settings(TuningPolicy policy, FeedRetention feedRetention, boolean strictRestart) {
+public record Settings(
+    TuningPolicy policy,
+    FeedRetention feedRetention,
+    boolean strictRestart,
+    CorsOrigins corsOrigins) {
   private static final String LOG_RETENTION = "log_retention";
   private static final String STRICT_RESTART = "strict_restart";
   private static final Settings DEFAULT =
-      new Settings(TuningPolicy.AUTOMATIC, FeedRetention.DEFAULT, false);
+      new Settings(TuningPolicy.AUTOMATIC, FeedRetention.DEFAULT, false, CorsOrigins.NONE);
   private static final Pattern QUANTITY =
       Pattern.compile("\\s*([1-9][0-9]{0,5})\\s*([A-Za-z]+|%)\\s*");
   private static final Map<String, Long> BYTES_PER_UNIT =
@@ -52,6 +57,7 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention, boolean
     }
     keys.add(LOG_RETENTION);
     keys.add(STRICT_RESTART);
+    keys.add(CorsOrigins.KEY);
     for (String key : values.keySet()) {
       if (!keys.contains(key)) {
         throw new IllegalArgumentException(
@@ -65,7 +71,8 @@ public record Settings(TuningPolicy policy, FeedRetention feedRetention, boolean
     return new Settings(
         policy,
         retention == null ? DEFAULT.feedRetention() : parseRetention(retention),
-        parseStrictRestart(values.getOrDefault(STRICT_RESTART, "false")));
+        parseStrictRestart(values.getOrDefault(STRICT_RESTART, "false")),
+        CorsOrigins.parseOrigins(values.getOrDefault(CorsOrigins.KEY, "")));
   }
 
   private static boolean parseStrictRestart(String text) {

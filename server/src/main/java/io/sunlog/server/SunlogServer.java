@@ -147,7 +147,7 @@ public final class SunlogServer implements AutoCloseable {
     }
     GrpcServer grpc;
     try {
-      grpc = new GrpcServer(configuration.grpcAddress(), service, feed, network, security);
+      grpc = new GrpcServer(configuration.grpcAddress(), service, network, security);
       stopActions.push(grpc::close);
     } catch (IOException e) {
       throw describeListenFailure("listen.grpc", configuration.grpcAddress(), e);

@@ -46,7 +46,7 @@ final class AdapterFixture {
     TrafficHistory traffic = new TrafficHistory(configuration.node().membership());
     RequestService service = new RequestService(node, configuration.node(), feed, network, traffic);
     ClientSecurity security = configuration.getClientSecurity();
-    registerResource(new GrpcServer(configuration.grpcAddress(), service, feed, network, security));
+    registerResource(new GrpcServer(configuration.grpcAddress(), service, network, security));
     Monitoring monitoring = registerResource(new Monitoring(node, configuration, traffic, Map::of));
     registerResource(
         new HttpServer(

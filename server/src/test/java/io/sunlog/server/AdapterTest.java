@@ -71,8 +71,7 @@ class AdapterTest {
     RequestService service = new RequestService(node, configuration.node(), feed, network, traffic);
     grpcServer =
         registerResource(
-            new GrpcServer(
-                configuration.grpcAddress(), service, feed, network, ClientSecurity.NONE));
+            new GrpcServer(configuration.grpcAddress(), service, network, ClientSecurity.NONE));
     Monitoring monitoring = registerResource(new Monitoring(node, configuration, traffic, Map::of));
     httpServer =
         registerResource(

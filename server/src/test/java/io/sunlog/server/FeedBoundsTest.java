@@ -45,6 +45,7 @@ class FeedBoundsTest {
   private static final ReadLogRequest FILTERED_ENTRIES =
       ALL_ENTRIES.toBuilder().setEvent("gala").build();
   private static final int READER_COUNT = 20;
+  private static final int CATCH_UP_SCAN_COUNT = 8;
   private static final int BATCH_RECORD_COUNT = 16;
   private static final Payload RECORD =
       new Payload.ClientCommand(
@@ -94,17 +95,17 @@ class FeedBoundsTest {
   }
 
   @Test
-  void stalledStreamsStayWithinTheBudgetAndGiveWayToAHealthyOne() throws Exception {
+  void stalledStreamsStayWithinTheBudgetAndDoNotBlockAHealthyOne() throws Exception {
     for (int count = 0; count < 64; count++) {
       var stream = openStream(ALL_ENTRIES);
       assertThat(stream.read().getLogPage().getEntriesCount()).isPositive();
     }
 
     assertThat(fixture.memory.getUsedBytes()).isBetween(1L << 20, fixture.memory.getLimitBytes());
-    await().atMost(Duration.ofSeconds(30)).until(() -> openStream(ALL_ENTRIES).read().hasLogPage());
+    assertThat(openStream(ALL_ENTRIES).read().hasLogPage()).isTrue();
   }
 
-  /** The count exceeds both the 64 streams and their 128 threads. */
+  /** The count exceeds the limit of 750 streams. */
   @Test
   void cancelledIdleStreamsReleaseTheirSlots() throws Exception {
     var stub = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null));
@@ -182,7 +183,9 @@ class FeedBoundsTest {
         var call = channel.newCall(SunlogGrpc.getStreamLogMethod(), CallOptions.DEFAULT);
         var _ = ClientCalls.futureUnaryCall(call, FILTERED_ENTRIES);
       }
-      await().pollInterval(Duration.ofMillis(5)).until(() -> countBlockedScans() >= READER_COUNT);
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> countBlockedScans() > CATCH_UP_SCAN_COUNT);
 
       var blockingPages = fixture.node.feedPages;
       fixture.node.feedPages =
@@ -193,9 +196,7 @@ class FeedBoundsTest {
                       Math.max(fromIndex, LAST_INDEX + pageCount),
                       List.of(createRecord(fromIndex)))
                   : blockingPages.apply(fromIndex);
-      if (pageCount > 1) {
-        fixture.node.lastFeedIndex = LAST_INDEX + pageCount;
-      }
+      fixture.node.lastFeedIndex = LAST_INDEX + pageCount;
       // Each barrier, once a second, causes a page. Some may precede the new record.
       for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
         Response page = liveStream.read();

@@ -2,8 +2,11 @@ package io.sunlog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.ManagedChannel;
+import io.grpc.netty.NettyChannelBuilder;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.Payload;
@@ -11,9 +14,14 @@ import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
-import io.sunlog.server.network.ClientMemory;
+import io.sunlog.node.loop.EventLoopMigrator;
+import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.server.grpc.GrpcServer;
+import io.sunlog.server.monitoring.TrafficHistory;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.service.FeedService;
-import io.sunlog.server.translation.EncodedFields;
+import io.sunlog.server.service.RequestService;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
@@ -147,24 +155,35 @@ class FeedStreamIndexTest {
       SunlogNode node, String eventId, Predicate<List<Response>> condition) throws Exception {
     ServerConfiguration configuration = TestConfigurations.createCluster(directory, 1).getFirst();
     List<Response> responses = new CopyOnWriteArrayList<>();
-    CompletableFuture<Void> streamEnd = new CompletableFuture<>();
-    try (FeedService feed = new FeedService(node, configuration.node())) {
-      feed.streamPages(
-          ReadLogRequest.newBuilder().setFrom(1).setEvent(eventId).build(),
-          new FeedService.Subscriber() {
-            @Override
-            public boolean sendResponse(Response response) {
-              responses.add(EncodedFields.decodeFields(response));
-              return !streamEnd.isDone() && !condition.test(responses);
-            }
 
-            @Override
-            public void endStream() {
-              streamEnd.complete(null);
+    try (FeedService feed = new FeedService(node, configuration.node());
+        ClientNetwork network = new ClientNetwork(8, new EventLoopMigrator(() -> {}), () -> 0)) {
+      var service =
+          new RequestService(
+              node,
+              configuration.node(),
+              feed,
+              network,
+              new TrafficHistory(configuration.node().membership()));
+      try (var _ =
+          new GrpcServer(configuration.grpcAddress(), service, network, ClientSecurity.NONE)) {
+        ManagedChannel channel =
+            NettyChannelBuilder.forAddress(configuration.grpcAddress()).usePlaintext().build();
+        try {
+          var stream =
+              SunlogGrpc.newBlockingV2Stub(channel)
+                  .withDeadlineAfter(20, TimeUnit.SECONDS)
+                  .streamLog(ReadLogRequest.newBuilder().setFrom(1).setEvent(eventId).build());
+          while (stream.hasNext()) {
+            responses.add(stream.read());
+            if (condition.test(responses)) {
+              break;
             }
-          },
-          new ClientMemory(1L << 30, System::nanoTime).openAccount(() -> true, () -> {}));
-      streamEnd.orTimeout(20, TimeUnit.SECONDS).join();
+          }
+        } finally {
+          channel.shutdownNow();
+        }
+      }
     }
     return responses;
   }
@@ -187,6 +206,9 @@ class FeedStreamIndexTest {
                     yield null;
                   }
                   case "getFirstFeedIndex" -> 1L;
+                  case "getStatus" -> new ManualNode().getStatus();
+                  case "getTerminationFuture" -> new CompletableFuture<Void>();
+                  case "getCounters" -> new NodeCounters();
                   case "getLastFeedIndex" -> lastFeedIndex.getAsLong();
                   case "readFeed" ->
                       createPage(

@@ -11,6 +11,7 @@ import io.sunlog.node.tls.CertificateIdentity;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.node.tls.TlsFiles;
 import io.sunlog.node.transport.LoopbackAddresses;
+import io.sunlog.server.security.CorsOrigins;
 import io.sunlog.server.security.Role;
 import io.sunlog.server.security.TokenFile;
 import io.sunlog.server.security.TokenGrant;
@@ -67,6 +68,16 @@ final class TestConfigurations {
         .toList();
   }
 
+  static ServerConfiguration allowOrigin(ServerConfiguration base, String origin) {
+    return new ServerConfiguration(
+        base.node(),
+        base.grpcAddress(),
+        base.httpAddress(),
+        base.tokens(),
+        base.file(),
+        CorsOrigins.parseOrigins(origin));
+  }
+
   /** Adds a certificate that is valid until {@code expiry}, and one token with the read role. */
   static ServerConfiguration addSecurity(
       ServerConfiguration plain, Path directory, Instant expiry, String token) throws Exception {
@@ -109,7 +120,8 @@ final class TestConfigurations {
         plain.grpcAddress(),
         plain.httpAddress(),
         new TokenStore(writeSecret(directory, grants)),
-        null);
+        null,
+        plain.corsOrigins());
   }
 
   private static Path writeSecret(Path directory, String content) throws IOException {

@@ -1,9 +1,11 @@
 package io.sunlog.cli.inventory;
 
 import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.WriteOptions;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,7 +14,7 @@ import picocli.CommandLine.Parameters;
 /** {@code sunlog seat}. */
 @Command(
     name = "seat",
-    description = "Read, block and unblock seats.",
+    description = "Read, watch, block and unblock seats.",
     synopsisSubcommandLabel = "COMMAND")
 public final class SeatCommand {
   @Command(name = "get", description = "Show a seat's state, location and category.")
@@ -45,6 +47,33 @@ public final class SeatCommand {
     remote.runOperation(
         client -> client.getInventory().getSeatRange(eventId, from, count),
         InventoryText::formatSeatRange);
+  }
+
+  @Command(name = "watch", description = "Print the states of all seats, and then each change.")
+  void watchSeats(
+      @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Option(
+              names = "--after",
+              defaultValue = "0",
+              paramLabel = "INDEX",
+              description = "Start with the changes after this log index, if the replica has them.")
+          long afterIndex,
+      @Option(names = "--limit", paramLabel = "N", description = "Stop after N lines.")
+          @Nullable Long limit,
+      @Mixin RemoteOptions remote)
+      throws IOException, InterruptedException {
+    if (limit != null && limit < 1) {
+      throw remote.createUsageError("--limit " + limit + " must be at least 1");
+    }
+    if (afterIndex < 0) {
+      throw remote.createUsageError("--after " + afterIndex + " must not be negative");
+    }
+    new SeatWatch(remote, limit == null ? Long.MAX_VALUE : limit)
+        .printStream(
+            StreamSeatsRequest.newBuilder()
+                .setEventId(eventId)
+                .setResumeToken(Long.toString(afterIndex))
+                .build());
   }
 
   @Command(name = "block", description = "Withhold seats from sale: all of them, or none.")

@@ -67,7 +67,7 @@ class LentLoopStressTest {
           FeedService feed = new FeedService(node, configuration.node())) {
         var traffic = new TrafficHistory(configuration.node().membership());
         var service = new RequestService(node, configuration.node(), feed, network, traffic);
-        try (var _ = new GrpcServer(configuration.grpcAddress(), service, feed, network, security);
+        try (var _ = new GrpcServer(configuration.grpcAddress(), service, network, security);
             var _ =
                 new HttpServer(configuration.httpAddress(), service, Map.of(), network, security)) {
           network.getEventLoops().submit(() -> addRequestsInFlight(network)).get();

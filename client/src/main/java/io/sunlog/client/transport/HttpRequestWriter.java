@@ -82,7 +82,7 @@ final class HttpRequestWriter {
     }
   }
 
-  private static String encodeComponent(Object value) {
+  static String encodeComponent(Object value) {
     return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
   }
 

@@ -50,6 +50,17 @@ final class JsonResponseReader {
     }
   }
 
+  /** Sets the fields of {@code message} that the JSON object {@code text} has. */
+  static <B extends Message.Builder> B readObject(B message, String text) throws IOException {
+    try (JsonParser json = MAPPER.createParser(text)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw new IOException("the data is not a JSON object");
+      }
+      readMessage(message, json);
+      return message;
+    }
+  }
+
   private static Response readResponse(OperationCase operation, JsonParser json)
       throws IOException {
     Response.Builder response = Response.newBuilder();

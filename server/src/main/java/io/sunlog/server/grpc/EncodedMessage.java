@@ -13,6 +13,10 @@ final class EncodedMessage extends ByteArrayInputStream implements Drainable, Kn
     super(output.getArray(), 0, output.getSize());
   }
 
+  EncodedMessage(byte[] bytes) {
+    super(bytes);
+  }
+
   @Override
   public int drainTo(OutputStream target) throws IOException {
     int length = count - pos;

@@ -15,7 +15,6 @@ import io.netty.handler.ssl.SslContext;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.ClientSecurity;
-import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -59,13 +58,12 @@ public final class GrpcServer implements AutoCloseable {
   public GrpcServer(
       InetSocketAddress address,
       RequestService service,
-      FeedService feed,
       ClientNetwork network,
       ClientSecurity security)
       throws IOException {
     HealthStatusManager health = new HealthStatusManager();
     updateHealth(health, service);
-    sunlogService = new SunlogService(service, feed, network);
+    sunlogService = new SunlogService(service, network);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
             .channelFactory(network::createServerChannel)

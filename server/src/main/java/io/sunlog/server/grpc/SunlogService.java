@@ -13,32 +13,35 @@ import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
-import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.service.ResponseSink;
 import java.io.InputStream;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Binds the {@code Sunlog} service. Each unary method runs as the matching {@link Request}. */
 final class SunlogService implements BindableService {
+  private static final MethodDescriptor<Message, InputStream> STREAM_LOG =
+      UnaryCall.convertMethod(SunlogGrpc.getStreamLogMethod());
+  private static final MethodDescriptor<Message, InputStream> STREAM_SEATS =
+      UnaryCall.convertMethod(SunlogGrpc.getStreamSeatsMethod());
+
   private final RequestService service;
-  private final FeedService feed;
   private final ClientNetwork network;
   private final Set<BatchStream> openStreams = ConcurrentHashMap.newKeySet();
 
-  SunlogService(RequestService service, FeedService feed, ClientNetwork network) {
+  SunlogService(RequestService service, ClientNetwork network) {
     this.service = service;
-    this.feed = feed;
+
     this.network = network;
   }
 
@@ -57,8 +60,8 @@ final class SunlogService implements BindableService {
                     network.getCurrentEventLoop(),
                     network.getCurrentInputExecutor(),
                     openStreams)));
-    definition.addMethod(
-        SunlogGrpc.getStreamLogMethod(), ServerCalls.asyncServerStreamingCall(this::streamLog));
+    definition.addMethod(STREAM_LOG, ServerCalls.asyncServerStreamingCall(this::streamLog));
+    definition.addMethod(STREAM_SEATS, ServerCalls.asyncServerStreamingCall(this::streamSeats));
     definition.addMethod(
         SunlogGrpc.getStreamBackupMethod(),
         ServerCalls.asyncServerStreamingCall(this::streamBackup));
@@ -66,17 +69,19 @@ final class SunlogService implements BindableService {
     return definition.build();
   }
 
-  /** Returns the generated descriptor, with {@link ExecuteMethod} and {@link UnaryCall#METHODS}. */
+  /** Returns the generated descriptor, with the methods that use the wire form. */
   private static ServiceDescriptor createDescriptor() {
     ServiceDescriptor generated = SunlogGrpc.getServiceDescriptor();
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(generated.getName())
             .setSchemaDescriptor(generated.getSchemaDescriptor());
+    Map<MethodDescriptor<?, ?>, MethodDescriptor<?, ?>> replacements =
+        new HashMap<>(UnaryCall.METHODS);
+    replacements.put(SunlogGrpc.getExecuteMethod(), ExecuteMethod.DESCRIPTOR);
+    replacements.put(SunlogGrpc.getStreamLogMethod(), STREAM_LOG);
+    replacements.put(SunlogGrpc.getStreamSeatsMethod(), STREAM_SEATS);
     for (MethodDescriptor<?, ?> method : generated.getMethods()) {
-      descriptor.addMethod(
-          method.equals(SunlogGrpc.getExecuteMethod())
-              ? ExecuteMethod.DESCRIPTOR
-              : Objects.requireNonNullElse(UnaryCall.METHODS.get(method), method));
+      descriptor.addMethod(replacements.getOrDefault(method, method));
     }
     return descriptor.build();
   }
@@ -95,32 +100,35 @@ final class SunlogService implements BindableService {
     return GuardedCall.getCurrentConnection().getAccount();
   }
 
-  private void streamLog(ReadLogRequest request, StreamObserver<Response> call) {
-    startStream(
-        call,
-        AuthenticationInterceptor.getCaller().admitOperation(Request.OperationCase.READ_LOG),
-        subscriber -> feed.streamPages(request, subscriber, getAccount()));
+  private void streamLog(Message request, StreamObserver<InputStream> call) {
+    service
+        .getStreamHub()
+        .streamLog(
+            (ReadLogRequest) request, AuthenticationInterceptor.getCaller(), createOutput(call));
+  }
+
+  private void streamSeats(Message request, StreamObserver<InputStream> call) {
+    service
+        .getStreamHub()
+        .streamSeats(
+            (StreamSeatsRequest) request,
+            AuthenticationInterceptor.getCaller(),
+            createOutput(call));
+  }
+
+  private static StreamCall createOutput(StreamObserver<InputStream> call) {
+    return new StreamCall((ServerCallStreamObserver<InputStream>) call, getAccount());
   }
 
   private void streamBackup(BackupRequest request, StreamObserver<Response> call) {
-    startStream(
-        call,
-        AuthenticationInterceptor.getCaller().admitOperation(Role.ADMIN, "backup"),
-        subscriber -> service.getBackupService().streamBackup(request, subscriber));
-  }
-
-  private static void startStream(
-      StreamObserver<Response> call,
-      Response.@Nullable Builder refusal,
-      Consumer<FeedSubscriber> source) {
-    FeedSubscriber subscriber =
-        new FeedSubscriber(
-            (ServerCallStreamObserver<Response>) call, AuthenticationInterceptor.getCaller());
+    Caller caller = AuthenticationInterceptor.getCaller();
+    BackupCall receiver = new BackupCall((ServerCallStreamObserver<Response>) call, caller);
+    Response.Builder refusal = caller.admitOperation(Role.ADMIN, "backup");
     if (refusal == null) {
-      source.accept(subscriber);
+      service.getBackupService().streamBackup(request, receiver);
     } else {
-      subscriber.sendResponse(refusal.build());
-      subscriber.endStream();
+      receiver.sendResponse(refusal.build());
+      receiver.endStream();
     }
   }
 

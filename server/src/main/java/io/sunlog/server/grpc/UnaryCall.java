@@ -76,8 +76,7 @@ final class UnaryCall implements ResponseSink {
   }
 
   @SuppressWarnings("unchecked") // Every request is a Message.
-  private static MethodDescriptor<Message, InputStream> convertMethod(
-      MethodDescriptor<?, ?> method) {
+  static MethodDescriptor<Message, InputStream> convertMethod(MethodDescriptor<?, ?> method) {
     var requestMarshaller = (MethodDescriptor.Marshaller<Message>) method.getRequestMarshaller();
     return method.toBuilder(requestMarshaller, new IdentityMarshaller()).build();
   }

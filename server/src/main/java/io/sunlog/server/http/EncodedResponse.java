@@ -54,7 +54,8 @@ final class EncodedResponse {
   }
 
   /** Returns the next slice of the body. The first call puts the head before it. */
-  ByteBuf takeBuffer(ByteBufAllocator allocator, HttpRequest request, boolean keepAlive) {
+  ByteBuf takeBuffer(
+      ByteBufAllocator allocator, HttpRequest request, boolean keepAlive, byte[] corsHeaders) {
     boolean sendsBody = !request.method().equals(HttpMethod.HEAD);
     int sliceOffset = bodyOffset;
     int sliceBytes = sendsBody ? Math.min(body.length - sliceOffset, MAX_SLICE_BYTES) : 0;
@@ -69,10 +70,17 @@ final class EncodedResponse {
     }
     byte[] date = HttpDate.getHeader();
     return allocator
-        .ioBuffer(head.length + contentLength.length + date.length + headEnd.length + sliceBytes)
+        .ioBuffer(
+            head.length
+                + contentLength.length
+                + date.length
+                + corsHeaders.length
+                + headEnd.length
+                + sliceBytes)
         .writeBytes(head)
         .writeBytes(contentLength)
         .writeBytes(date)
+        .writeBytes(corsHeaders)
         .writeBytes(headEnd)
         .writeBytes(body, 0, sliceBytes);
   }

@@ -8,9 +8,10 @@ import io.sunlog.server.translation.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 
 /** The one check that every HTTP request passes, before its body is read. */
-record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard) {
+record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard, Cors cors) {
   /**
-   * Returns the caller, who has at least the read role, or null for a public resource.
+   * Returns the caller, who has at least the read role, or null for a public resource and a
+   * preflight request.
    *
    * @param resource what the request asks for; null for the API and for an unknown path
    * @throws InvalidRequestException if the request is refused
@@ -19,8 +20,16 @@ record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard) {
     if (!security.isEnabled()) {
       browserGuard.checkRequest(head);
     }
-    return resource != null && resource.isPublic()
-        ? null
-        : security.authenticateCaller(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    if ((resource != null && resource.isPublic()) || cors.isPreflight(head)) {
+      return null;
+    }
+    String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    String urlToken =
+        authorization == null && security.isEnabled() && SeatStreamRoute.matchesRequest(head)
+            ? SeatStreamRoute.findAccessToken(head)
+            : null;
+    return urlToken == null
+        ? security.authenticateCaller(authorization)
+        : security.authenticateUrlToken(urlToken);
   }
 }

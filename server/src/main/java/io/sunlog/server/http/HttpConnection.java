@@ -27,6 +27,7 @@ import io.sunlog.server.service.FeedService;
 import io.sunlog.server.service.RequestHandler;
 import io.sunlog.server.service.RequestService;
 import io.sunlog.server.service.ResponseSink;
+import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.InvalidRequestException;
 import io.sunlog.server.translation.ProtoOutput;
@@ -72,6 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   private final RequestHandler handler;
   private final FeedService feed;
+  private final StreamHub streams;
   private final Map<String, HttpResource> resources;
   private final HttpAccessControl accessControl;
   private final Channel channel;
@@ -97,6 +99,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     final HttpRequest head;
     boolean keepAlive;
     boolean awaitsContinue;
+    boolean isSeatStream;
     @Nullable HttpResource resource;
     @Nullable Caller caller;
     @Nullable ByteArrayOutputStream body;
@@ -172,6 +175,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     advanceTask = new CoalescedTask(channel.eventLoop(), this::advanceExchanges);
     handler = service.createHandler(this, account);
     feed = service.getFeedService();
+    streams = service.getStreamHub();
   }
 
   @Override
@@ -277,6 +281,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
     try {
       RequestHeads.normalizeTarget(exchange.head);
+      exchange.isSeatStream = SeatStreamRoute.matchesRequest(exchange.head);
+      exchange.keepAlive &= !exchange.isSeatStream;
       // HAProxy's default health check is an OPTIONS request.
       if (exchange.isRead() || exchange.getMethod().equals(HttpMethod.OPTIONS)) {
         exchange.resource = resources.get(exchange.parseUrl().rawPath());
@@ -291,10 +297,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
             Responses.TOO_LARGE,
             "the body must have at most " + MAX_BODY_BYTES + " bytes, but has " + length);
       }
-    } catch (InvalidRequestException refusal) {
+    } catch (IllegalArgumentException refusal) {
       // A client that expects 100 Continue may or may not send the body now.
       exchange.keepAlive &= !expectsContinue;
-      refuseExchange(exchange, refusal.getReason(), String.valueOf(refusal.getMessage()));
+      exchange.setRefusal(Responses.createInvalid(refusal));
+      enqueueExchange(exchange);
       return;
     }
     exchange.awaitsContinue = expectsContinue;
@@ -398,7 +405,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private boolean canStartExchange() {
     return startedCount < Math.min(exchanges.size(), MAX_IN_FLIGHT)
         && (startedCount == 0
-            || (exchanges.getFirst().isRead() && exchanges.get(startedCount).isRead()));
+            || (exchanges.getFirst().isRead()
+                && exchanges.get(startedCount).isRead()
+                && !exchanges.get(startedCount).isSeatStream));
   }
 
   private boolean writeOldestResponse() {
@@ -412,7 +421,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       exchange.keepAlive = false;
       inputEnded = true;
     }
-    channel.write(response.takeBuffer(channel.alloc(), exchange.head, exchange.keepAlive));
+    channel.write(
+        response.takeBuffer(
+            channel.alloc(),
+            exchange.head,
+            exchange.keepAlive,
+            accessControl.cors().findHeaders(exchange.head)));
     if (response.hasRemainingBytes()) {
       channel.flush();
       // Unlike an ordinary task, a scheduled one lets the loop read its sockets first.
@@ -438,12 +452,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       if (exchange.caller != null && exchange.caller.isRevoked()) {
         exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
       }
-      if (exchange.resource != null) {
+      if (accessControl.cors().isPreflight(exchange.head)) {
+        exchange.setResponse(Cors.createPreflightResponse());
+      } else if (exchange.resource != null) {
         startResource(exchange, exchange.resource, exchange.parseUrl());
       } else if (connection.isExcess()) {
         handler.recordOverload();
         exchange.setRefusal(
             Responses.createUnknown(Responses.OVERLOADED, limiter.describeRefusal()));
+      } else if (exchange.isSeatStream) {
+        startSeatStream(exchange);
       } else {
         handler.executeRequest(
             Objects.requireNonNull(exchange.caller),
@@ -455,6 +473,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
         exchange.setRefusal(Responses.createInvalid(invalid));
       }
     }
+  }
+
+  private void startSeatStream(Exchange exchange) {
+    EventStream.Owner owner =
+        new EventStream.Owner() {
+          @Override
+          public void refuseStream(Response failure) {
+            exchange.setRefusal(failure.toBuilder());
+            advanceTask.scheduleTask();
+          }
+
+          @Override
+          public void releaseConnection() {
+            exchange.headCharge.setBytes(0);
+            channel.config().setAutoRead(true);
+            channel.pipeline().remove(HttpConnection.this).remove(MeteredRequestDecoder.class);
+          }
+        };
+    streams.streamSeats(
+        SeatStreamRoute.parseRequest(exchange.head),
+        Objects.requireNonNull(exchange.caller),
+        new EventStream(
+            connection, exchange.head, accessControl.cors().findHeaders(exchange.head), owner));
   }
 
   /** Returns whether {@code invalid} is due to the method, which then has been refused. */

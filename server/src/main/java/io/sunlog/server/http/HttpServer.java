@@ -32,7 +32,11 @@ public final class HttpServer implements AutoCloseable {
       ClientSecurity security)
       throws IOException {
     SslContext sslContext = security.createSslContext(builder -> builder);
-    HttpAccessControl accessControl = new HttpAccessControl(security, new BrowserGuard(address));
+    HttpAccessControl accessControl =
+        new HttpAccessControl(
+            security,
+            new BrowserGuard(address, security.corsOrigins()),
+            new Cors(security.corsOrigins()));
     io.netty.channel.ChannelFactory<ServerChannel> channelFactory = network::createServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()

@@ -62,11 +62,6 @@ final class MessageSchema {
       return constantName == null ? createText(Integer.toString(constantNumber)) : constantName;
     }
 
-    /** The API's enum values end in one word: SEAT_STATE_FREE is "free". */
-    private static String formatConstant(String name) {
-      return name.substring(name.lastIndexOf('_') + 1).toLowerCase(Locale.ROOT);
-    }
-
     /** Jackson encodes the text lazily, without synchronization, so this encodes it in advance. */
     private static SerializedString createText(String value) {
       SerializedString text = new SerializedString(value);
@@ -95,6 +90,11 @@ final class MessageSchema {
       fields[field.index] = field;
       fieldsByNumber[field.number] = field;
     }
+  }
+
+  /** The API's enum values end in one word: SEAT_STATE_FREE is "free". */
+  static String formatConstant(String name) {
+    return name.substring(name.lastIndexOf('_') + 1).toLowerCase(Locale.ROOT);
   }
 
   Field getField(int number) {

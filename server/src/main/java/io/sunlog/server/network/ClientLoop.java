@@ -8,6 +8,8 @@ import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.node.loop.MigratableEventLoop;
 import io.sunlog.node.loop.ThreadLoadMeter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
 
   private volatile long pollNanos = System.nanoTime();
   private volatile long intervalNanos;
+  private final List<Runnable> afterPollTasks = new ArrayList<>();
   private long requestNanos;
   private long turnStartNanos;
   private long tasksStartNanos = System.nanoTime();
@@ -73,6 +76,11 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
     }
   }
 
+  /** See {@link ClientNetwork#getCurrentAfterPollExecutor}. */
+  void executeAfterPoll(Runnable task) {
+    afterPollTasks.add(task);
+  }
+
   @Override
   public boolean isTurnOver() {
     return borrowingThread != null
@@ -95,6 +103,9 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
 
   @Override
   protected int runIo() {
+    // A queued task also keeps the poll from blocking.
+    afterPollTasks.forEach(this::execute);
+    afterPollTasks.clear();
     int eventCount = pollSocketsIfDue();
     tasksStartNanos = System.nanoTime();
     return eventCount;
@@ -141,7 +152,10 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
       requestNanos = nowNanos;
     }
     startInterval(nowNanos);
-    return intervalNanos > 0 && nowNanos - requestNanos < IDLE_TIMEOUT_NANOS && !isShuttingDown();
+    return intervalNanos > 0
+        && afterPollTasks.isEmpty()
+        && nowNanos - requestNanos < IDLE_TIMEOUT_NANOS
+        && !isShuttingDown();
   }
 
   @Override

@@ -29,6 +29,8 @@ public final class ClientNetwork implements AutoCloseable {
 
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter limiter;
+  private final int maxConnections;
+  private final long memoryLimitBytes;
 
   public ClientNetwork(
       int maxConnections, EventLoopMigrator borrower, LongSupplier clusterIntervalNanos) {
@@ -61,6 +63,8 @@ public final class ClientNetwork implements AutoCloseable {
           }
         };
     limiter = new ConnectionLimiter(maxConnections, memory);
+    this.maxConnections = maxConnections;
+    memoryLimitBytes = memory.getLimitBytes();
   }
 
   public EventLoopGroup getEventLoops() {
@@ -79,6 +83,23 @@ public final class ClientNetwork implements AutoCloseable {
    */
   public Executor getCurrentInputExecutor() {
     return ((ClientLoop) getCurrentEventLoop())::runUnlessTurnIsOver;
+  }
+
+  /**
+   * Returns an executor that the calling event loop may use for the next slice of a long job. The
+   * task runs on the loop's own thread, after the sockets have had their turn.
+   */
+  public Executor getCurrentAfterPollExecutor() {
+    return ((ClientLoop) getCurrentEventLoop())::executeAfterPoll;
+  }
+
+  public int getMaxConnections() {
+    return maxConnections;
+  }
+
+  /** Returns the limit of the {@link ClientMemory}. */
+  public long getMemoryLimitBytes() {
+    return memoryLimitBytes;
   }
 
   public ConnectionLimiter getConnectionLimiter() {

@@ -9,8 +9,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** How a replica treats its clients: with both TLS and tokens, or with neither. */
-public record ClientSecurity(@Nullable ReplicaTls tls, @Nullable TokenStore tokens) {
-  public static final ClientSecurity NONE = new ClientSecurity(null, null);
+public record ClientSecurity(
+    @Nullable ReplicaTls tls, @Nullable TokenStore tokens, CorsOrigins corsOrigins) {
+  public static final ClientSecurity NONE = new ClientSecurity(null, null, CorsOrigins.NONE);
 
   private static final String BEARER_PREFIX = "Bearer ";
 
@@ -48,6 +49,21 @@ public record ClientSecurity(@Nullable ReplicaTls tls, @Nullable TokenStore toke
     if (caller == null) {
       throw new InvalidRequestException(
           Responses.UNAUTHENTICATED, "the bearer token is not one of this cluster's tokens");
+    }
+    return caller;
+  }
+
+  /**
+   * As {@link #authenticateCaller}, for a token in a URL. Logs and browsers keep URLs, so it must
+   * have no more than the read role.
+   */
+  public Caller authenticateUrlToken(String token) {
+    Caller caller = authenticateCaller(BEARER_PREFIX + token);
+    if (caller.hasToken() && caller.getGrant().role() != Role.READ) {
+      throw new InvalidRequestException(
+          Responses.FORBIDDEN,
+          "access_token must have the role read, but has the role "
+              + caller.getGrant().role().getName());
     }
     return caller;
   }

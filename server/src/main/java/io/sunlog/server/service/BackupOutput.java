@@ -18,7 +18,7 @@ final class BackupOutput extends OutputStream {
   /** How much of a pause, such as a read of the feed, the following chunks may make up. */
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private final FeedService.Subscriber subscriber;
+  private final BackupService.Receiver subscriber;
   private final BackupRate rate;
   private final Supplier<ReplicaStatus> statusSupplier;
   private long nextUpdateNanos = System.nanoTime();
@@ -26,7 +26,7 @@ final class BackupOutput extends OutputStream {
   private long nextChunkNanos = System.nanoTime();
 
   BackupOutput(
-      FeedService.Subscriber subscriber,
+      BackupService.Receiver subscriber,
       long maxBytesPerSecond,
       Supplier<ReplicaStatus> statusSupplier) {
     this.subscriber = subscriber;

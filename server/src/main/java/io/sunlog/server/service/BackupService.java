@@ -27,6 +27,14 @@ public final class BackupService {
   /** A backup keeps the replaced pages of its state in memory until that is sent. */
   private final Semaphore permit = new Semaphore(1);
 
+  /** The client's end of a backup. One thread calls it. */
+  public interface Receiver {
+    /** Sends {@code response} once there is room, and returns false if the client is gone. */
+    boolean sendResponse(Response response);
+
+    void endStream();
+  }
+
   BackupService(SunlogNode node, Membership membership) {
     this.membership = membership;
     this.node = node;
@@ -34,7 +42,7 @@ public final class BackupService {
   }
 
   /** Sends a backup or its refusal to {@code subscriber}, without blocking. */
-  public void streamBackup(BackupRequest request, FeedService.Subscriber subscriber) {
+  public void streamBackup(BackupRequest request, Receiver subscriber) {
     Response.Builder refusal;
     try {
       Limits.checkRange("feed_from", request.getFeedFrom(), 0, Long.MAX_VALUE);
@@ -54,7 +62,7 @@ public final class BackupService {
     subscriber.endStream();
   }
 
-  private void runBackup(BackupRequest request, FeedService.Subscriber subscriber) {
+  private void runBackup(BackupRequest request, Receiver subscriber) {
     long mibPerSecond =
         request.getMaxMibPerSecond() == 0 ? DEFAULT_MIB_PER_SECOND : request.getMaxMibPerSecond();
     Response.Builder lastResponse;

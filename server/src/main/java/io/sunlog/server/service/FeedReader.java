@@ -23,7 +23,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
  * charge} to the size of the page, and the caller releases it.
  */
 final class FeedReader implements AutoCloseable {
-  static final int MAX_LIMIT = 10_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedReader.class);
   private static final int MAX_SCANNED_RECORDS = 100_000;
@@ -67,7 +65,7 @@ final class FeedReader implements AutoCloseable {
   private final Semaphore encodingPermits;
   private final Semaphore scanPermits;
 
-  /** Signals that the feed has grown or a barrier has completed. */
+  /** Signals that the feed has grown. */
   private final Signal progress = new Signal();
 
   private final LongConsumer feedListener;
@@ -96,12 +94,7 @@ final class FeedReader implements AutoCloseable {
   CompletableFuture<Response.Builder> submitBarrier() {
     Request barrier = new Request.ReadBarrier();
     CompletableFuture<Response.Builder> response = new CompletableFuture<>();
-    node.submit(
-        barrier,
-        outcome -> {
-          response.complete(requests.translateOutcome(barrier, outcome));
-          progress.wakeWaiters();
-        });
+    node.submit(barrier, outcome -> response.complete(requests.translateOutcome(barrier, outcome)));
     return response;
   }
 
@@ -113,31 +106,17 @@ final class FeedReader implements AutoCloseable {
   }
 
   /** Adds a page to the response {@code barrier}, unless that is not OK. */
-  Response.Builder readAfterBarrier(
+  private Response.Builder readAfterBarrier(
       ReadLogRequest request, Response.Builder barrier, MemoryAccount.Charge charge) {
     if (barrier.getOutcome() != Outcome.OUTCOME_OK) {
       return barrier;
     }
     long requiredIndex = Math.min(barrier.getIndex(), request.getFrom() + request.getLimit());
-    if (!waitUntil(() -> hasReachedIndex(requiredIndex), CATCH_UP_TIMEOUT)) {
+    if (!progress.waitUntil(() -> node.getLastFeedIndex() >= requiredIndex, CATCH_UP_TIMEOUT)) {
       return failures.recordTimeout(
           "this replica's feed has not reached index " + requiredIndex + "; try another replica");
     }
     return scanPage(request, barrier, charge);
-  }
-
-  boolean hasReachedIndex(long index) {
-    return node.getLastFeedIndex() >= index;
-  }
-
-  /** Waits for a {@code condition} on the feed's end or a barrier, and returns whether it holds. */
-  boolean waitUntil(BooleanSupplier condition, Duration timeout) {
-    return progress.waitUntil(condition, timeout);
-  }
-
-  /** Makes the callers of {@link #waitUntil} test their conditions again. */
-  void wakeWaiters() {
-    progress.wakeWaiters();
   }
 
   @Override
@@ -225,7 +204,9 @@ final class FeedReader implements AutoCloseable {
                   : Math.min(maxReadCount, request.getLimit() - page.getEntryCount()),
               READ_BYTES);
       maxReadCount =
-          System.nanoTime() - startNanos > SLOW_READ_NANOS ? MAX_LIMIT : SMALL_READ_COUNT;
+          System.nanoTime() - startNanos > SLOW_READ_NANOS
+              ? FeedTranslator.MAX_LIMIT
+              : SMALL_READ_COUNT;
       if (page.getNextIndex() < batch.firstIndex()) {
         if (page.getNextIndex() > from) {
           // The next read reports the gap.

@@ -15,6 +15,7 @@ import io.sunlog.server.monitoring.StatusTranslator;
 import io.sunlog.server.monitoring.TrafficHistory;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.ChangeTranslator;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
@@ -29,6 +30,7 @@ public final class RequestService {
   private final SunlogNode node;
 
   private final FeedService feed;
+  private final StreamHub streams;
   private final FeedMonitor feedMonitor;
   private final BackupService backups;
   private final ClientNetwork network;
@@ -50,6 +52,7 @@ public final class RequestService {
     this.network = network;
     this.node = node;
     this.feed = feed;
+    streams = new StreamHub(feed.getStreamSource(), network, new ServiceFailures(node));
     feedMonitor = new FeedMonitor(node, configuration);
     backups = new BackupService(node, configuration.membership());
     Membership membership = configuration.membership();
@@ -69,6 +72,10 @@ public final class RequestService {
 
   public FeedService getFeedService() {
     return feed;
+  }
+
+  public StreamHub getStreamHub() {
+    return streams;
   }
 
   public boolean isReady() {

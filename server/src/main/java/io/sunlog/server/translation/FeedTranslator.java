@@ -13,6 +13,7 @@ import io.sunlog.api.v1.MemoryBudgetEntry;
 import io.sunlog.api.v1.NoOpEntry;
 import io.sunlog.api.v1.OperatorActionEntry;
 import io.sunlog.api.v1.PolicyEntry;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.RecoveryEntry;
 import io.sunlog.api.v1.RejoinEntry;
 import io.sunlog.api.v1.RevokeEntry;
@@ -27,6 +28,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
 import java.util.Arrays;
@@ -37,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts applied log entries to change feed entries. It is thread-safe. */
 public final class FeedTranslator {
+  public static final int MAX_LIMIT = 10_000;
+
+  private static final int DEFAULT_LIMIT = 1000;
   private static final int INITIAL_EXTRA_BYTES = 112;
   private static final String RETENTION_SETTING = "retention_index";
 
@@ -52,8 +57,14 @@ public final class FeedTranslator {
 
   /** Returns whether {@code applied} executed a write or an expiry on {@code eventId}. */
   public static boolean isOnEvent(AppliedEntry applied, String eventId) {
+    Command.EventCommand command = findEventCommand(applied);
+    return command != null && command.eventId().equals(eventId);
+  }
+
+  /** Returns the write or expiry that {@code applied} executed on an event, or null. */
+  public static Command.@Nullable EventCommand findEventCommand(AppliedEntry applied) {
     if (applied.disposition() != AppliedEntry.Disposition.EXECUTED) {
-      return false;
+      return null;
     }
     byte[] command =
         switch (applied.entry().decodePayload()) {
@@ -64,7 +75,18 @@ public final class FeedTranslator {
                   "executed entry " + applied.entry() + " has no command");
         };
     return CommandCodec.decodeCommand(command) instanceof Command.EventCommand eventCommand
-        && eventCommand.eventId().equals(eventId);
+        ? eventCommand
+        : null;
+  }
+
+  /** Returns {@code request} with its default limit, or throws {@link IllegalArgumentException}. */
+  public static ReadLogRequest validateRequest(ReadLogRequest request) {
+    Limits.checkRange("from", request.getFrom(), 0, Long.MAX_VALUE - MAX_LIMIT);
+    Limits.checkRange("limit", request.getLimit(), 0, MAX_LIMIT);
+    if (!request.getEvent().isEmpty()) {
+      Limits.checkEventId("event", request.getEvent());
+    }
+    return request.getLimit() == 0 ? request.toBuilder().setLimit(DEFAULT_LIMIT).build() : request;
   }
 
   public LogEntry translateEntry(AppliedEntry applied) {
@@ -73,13 +95,19 @@ public final class FeedTranslator {
 
   /** Returns the encoding of {@link #translateEntry}, which it does not build for a write. */
   public ByteString encodeEntry(AppliedEntry applied) {
+    return encodeEntry(applied, null);
+  }
+
+  /** {@code decoded} is null, or the entry's command, which then is not decoded again. */
+  public ByteString encodeEntry(AppliedEntry applied, @Nullable Command decoded) {
     io.sunlog.core.model.log.LogEntry stored = applied.entry();
     if (applied.disposition() != AppliedEntry.Disposition.EXECUTED
         || !(stored.decodePayload() instanceof Payload.ClientCommand client)) {
       return translateEntry(applied).toByteString();
     }
     byte[] request =
-        CommandFormatter.formatCommand(CommandCodec.decodeCommand(client.command()))
+        CommandFormatter.formatCommand(
+                decoded == null ? CommandCodec.decodeCommand(client.command()) : decoded)
             .build()
             .toByteArray();
     ProtoOutput output =

@@ -57,7 +57,7 @@ class BackupRetentionTest {
   }
 
   /** Exceeds the feed's size limit before it takes the first chunk. */
-  private static final class WritingSubscriber implements FeedService.Subscriber {
+  private static final class WritingSubscriber implements BackupService.Receiver {
     final ByteArrayOutputStream content = new ByteArrayOutputStream();
     final CountDownLatch ended = new CountDownLatch(1);
     private final NodeSession session;

@@ -1,0 +1,183 @@
+package io.sunlog.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SeatUpdate;
+import io.sunlog.api.v1.StreamSeatsRequest;
+import io.sunlog.client.transport.Responses;
+import io.sunlog.client.transport.SeatConnection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The states of an event's seats as they change, from the nearest replica. After a failure it
+ * resumes on another replica, for as long as it is open. It has no thread, and is thread-safe.
+ */
+public final class SeatStream implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SeatStream.class);
+
+  /** A current replica sends something every 3 s, and answers a new stream within 5 s. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
+  private static final long CHECK_INTERVAL_MILLIS = 250;
+
+  private final SunlogClient client;
+  private final EventLoop loop;
+  private final Listener listener;
+  private final Future<?> checkTask;
+
+  /** The replicas that failed since the last update. */
+  private final Set<Endpoint> failedEndpoints = new HashSet<>();
+
+  private StreamSeatsRequest request;
+  private long index;
+  private @Nullable Attempt attempt;
+  private volatile boolean current;
+  private volatile boolean closed;
+
+  /** It runs on an event loop of the client, so it must not block. */
+  public interface Listener {
+    /**
+     * Takes a snapshot, changes, or a heartbeat without either. {@link SeatStates} applies them.
+     *
+     * @param index the log index as of which the seats' states are then exact
+     */
+    void onUpdate(long index, SeatUpdate update);
+
+    /** Reports that a replica has failed, so that updates may be late until the next one. */
+    default void onInterruption(Response cause) {}
+
+    /** Reports the end, such as {@code event_not_found}. {@link #close} does not cause it. */
+    default void onEnd(Response cause) {}
+  }
+
+  SeatStream(SunlogClient client, EventLoop loop, StreamSeatsRequest request, Listener listener) {
+    this.client = client;
+    this.loop = loop;
+    this.request = request;
+    this.listener = listener;
+    // The random delay spreads the reconnections of many streams.
+    checkTask =
+        loop.scheduleWithFixedDelay(
+            this::checkAttempt,
+            ThreadLocalRandom.current().nextLong(1, CHECK_INTERVAL_MILLIS),
+            CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns whether the stream's replica has sent an update and has not failed since. */
+  public boolean isCurrent() {
+    return current && !closed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    checkTask.cancel(false);
+    if (!loop.isShuttingDown()) {
+      loop.execute(this::closeAttempt);
+    }
+  }
+
+  void startAttempt() {
+    loop.execute(this::checkAttempt);
+  }
+
+  private void checkAttempt() {
+    if (closed) {
+      return;
+    }
+    Response refusal = client.findRefusal();
+    List<Endpoint> reachable =
+        client.getReachableReplicas().stream().map(ReplicaView::endpoint).toList();
+    if (client.isClosed()) {
+      close();
+    } else if (attempt != null) {
+      if (System.nanoTime() - attempt.lastBytesNanos > SILENCE_TIMEOUT_NANOS
+          || (!reachable.isEmpty() && !reachable.contains(attempt.endpoint))) {
+        attempt.onResponse(Responses.createUnreachable(attempt.endpoint + " sent no update"));
+      }
+    } else if (refusal != null) {
+      endStream(refusal);
+    } else {
+      reachable.stream()
+          .filter(endpoint -> !failedEndpoints.contains(endpoint))
+          .findFirst()
+          .ifPresentOrElse(endpoint -> attempt = new Attempt(endpoint), failedEndpoints::clear);
+    }
+  }
+
+  private void closeAttempt() {
+    current = false;
+    if (attempt != null) {
+      attempt.connection.close();
+      attempt = null;
+    }
+  }
+
+  private void endStream(Response cause) {
+    close();
+    notifyListener(() -> listener.onEnd(cause));
+  }
+
+  private void notifyListener(Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException | Error e) {
+      LOGGER.error("The listener of the seat stream of {} failed", request.getEventId(), e);
+    }
+  }
+
+  private final class Attempt implements SeatConnection.Listener {
+    final Endpoint endpoint;
+    final SeatConnection connection;
+    long lastBytesNanos = System.nanoTime();
+
+    Attempt(Endpoint endpoint) {
+      this.endpoint = endpoint;
+      connection = client.openSeatConnection(endpoint, loop, request, this);
+    }
+
+    @Override
+    public void onSocketBytes() {
+      lastBytesNanos = System.nanoTime();
+    }
+
+    @Override
+    public void onResponse(Response response) {
+      if (closed || !equals(attempt)) {
+        return;
+      }
+      if (response.getOutcome() == Outcome.OUTCOME_OK) {
+        acceptUpdate(response);
+      } else if (RetryPolicy.isRetryable(response)) {
+        failedEndpoints.add(endpoint);
+        closeAttempt();
+        notifyListener(() -> listener.onInterruption(response));
+      } else {
+        endStream(response);
+      }
+    }
+
+    private void acceptUpdate(Response response) {
+      String token = response.getSeatUpdate().getResumeToken();
+      if (!token.isEmpty()) {
+        request = request.toBuilder().setResumeToken(token).build();
+        index = response.getIndex();
+      }
+      current = true;
+      failedEndpoints.clear();
+      SeatUpdate update =
+          response.getSeatUpdate().toBuilder().setResumeToken(request.getResumeToken()).build();
+      notifyListener(() -> listener.onUpdate(index, update));
+    }
+  }
+}

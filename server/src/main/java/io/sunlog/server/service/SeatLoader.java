@@ -1,0 +1,186 @@
+package io.sunlog.server.service;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SeatChange;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.Limits;
+import io.sunlog.inventory.Query;
+import io.sunlog.inventory.QueryCodec;
+import io.sunlog.node.SunlogNode;
+import io.sunlog.server.stream.StreamHub;
+import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.RequestTranslator;
+import io.sunlog.server.translation.Responses;
+import io.sunlog.server.translation.SeatChangeTranslator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a seat stream starts with. No method blocks. */
+final class SeatLoader implements AutoCloseable {
+  /** A watcher that resumes from further back gets a snapshot. */
+  private static final int MAX_SCANNED_ENTRIES = 100_000;
+
+  private static final int MAX_READ_COUNT = 4096;
+  private static final int MAX_READ_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_SCANS = 64;
+  private static final long SCAN_TIMEOUT_MILLIS = 500;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final int MAX_RETRY_COUNT = 5;
+
+  private final SunlogNode node;
+  private final RequestTranslator requests;
+  private final ThreadPoolExecutor scanThread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_SCANS),
+          Thread.ofPlatform().name("sunlog-feed-resume").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  /**
+   * An event's states, from linearizable reads at {@code minIndex} to {@code maxIndex}.
+   *
+   * @param failure if not null, the other components have no meaning
+   */
+  @SuppressWarnings("ArrayRecordComponent") // The one receiver takes the array.
+  record Ranges(byte[] states, long minIndex, long maxIndex, @Nullable Response failure) {
+    static Ranges createFailure(Response failure) {
+      return new Ranges(new byte[0], 0, 0, failure);
+    }
+  }
+
+  SeatLoader(SunlogNode node, RequestTranslator requests) {
+    this.node = node;
+    this.requests = requests;
+  }
+
+  CompletableFuture<Ranges> readRanges(String eventId) {
+    return readRange(eventId, 0, 0)
+        .thenComposeAsync(
+            first -> {
+              List<CompletableFuture<Response>> ranges = new ArrayList<>();
+              ranges.add(CompletableFuture.completedFuture(first));
+              for (int from = Limits.MAX_RANGE_SEATS;
+                  isFull(first) && from <= StreamHub.MAX_EVENT_SEATS;
+                  from += Limits.MAX_RANGE_SEATS) {
+                ranges.add(readRange(eventId, from, 0));
+              }
+              return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
+                  .thenApply(
+                      _ -> joinRanges(ranges.stream().map(CompletableFuture::join).toList()));
+            });
+  }
+
+  /** Returns the changes after {@code afterIndex}, or empty if they are not known quickly. */
+  CompletableFuture<Optional<List<SeatChange>>> readChanges(
+      String eventId, long afterIndex, long lastIndex) {
+    if (lastIndex - afterIndex > MAX_SCANNED_ENTRIES) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    CompletableFuture<Optional<List<SeatChange>>> result = new CompletableFuture<>();
+    scanThread.execute(
+        () -> {
+          try {
+            result.complete(scanChanges(eventId, afterIndex, lastIndex, result::isDone));
+          } catch (IOException unreadable) {
+            result.complete(Optional.empty());
+          }
+        });
+    return result.completeOnTimeout(Optional.empty(), SCAN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    scanThread.shutdown();
+  }
+
+  private Optional<List<SeatChange>> scanChanges(
+      String eventId, long afterIndex, long lastIndex, BooleanSupplier timedOut)
+      throws IOException {
+    List<SeatChange> changes = new ArrayList<>();
+    for (long index = afterIndex + 1; index <= lastIndex; ) {
+      int maxCount = (int) Math.min(MAX_READ_COUNT, lastIndex + 1 - index);
+      List<AppliedEntry> entries =
+          timedOut.getAsBoolean()
+              ? List.of()
+              : node.readFeed(index, maxCount, MAX_READ_BYTES).records();
+      if (entries.isEmpty()) {
+        return Optional.empty();
+      }
+      for (AppliedEntry entry : entries) {
+        Command.EventCommand command = FeedTranslator.findEventCommand(entry);
+        if (command != null && command.eventId().equals(eventId)) {
+          var added = SeatChangeTranslator.translateChanges(index, command, entry.result());
+          if (added == null) {
+            return Optional.empty();
+          }
+          changes.addAll(added);
+        }
+        index++;
+      }
+    }
+    return Optional.of(changes);
+  }
+
+  /** Retries a refusal, because a failure ends all streams of the event. */
+  private CompletableFuture<Response> readRange(String eventId, int from, int refusalCount) {
+    var read =
+        new Request.Read(
+            QueryCodec.encodeQuery(new Query.GetSeatRange(eventId, from, Limits.MAX_RANGE_SEATS)));
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    CompletableFuture.delayedExecutor(refusalCount * RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+        .execute(() -> node.submit(read, outcome::complete));
+    return outcome.thenComposeAsync(
+        result -> {
+          Response response = requests.translateOutcome(read, result).build();
+          return response.getReason().equals(Responses.OVERLOADED) && refusalCount < MAX_RETRY_COUNT
+              ? readRange(eventId, from, refusalCount + 1)
+              : CompletableFuture.completedFuture(response);
+        });
+  }
+
+  private static boolean isFull(Response range) {
+    return range.getSeatRange().getStatesBytes().size() == Limits.MAX_RANGE_SEATS;
+  }
+
+  private static Ranges joinRanges(List<Response> ranges) {
+    ByteString states = ByteString.EMPTY;
+    LongSummaryStatistics indexes = new LongSummaryStatistics();
+    for (Response range : ranges) {
+      // A range of an absent event, or beyond the last seat, is rejected and has no states.
+      if (!range.hasSeatRange()
+          && range.getOutcome() != io.sunlog.api.v1.Outcome.OUTCOME_REJECTED) {
+        return Ranges.createFailure(range);
+      }
+      states = states.concat(range.getSeatRange().getStatesBytes());
+      indexes.accept(range.getIndex());
+      if (!isFull(range)) {
+        break;
+      }
+    }
+    if (states.size() > StreamHub.MAX_EVENT_SEATS) {
+      return Ranges.createFailure(
+          Responses.createInvalid(
+                  Responses.TOO_LARGE,
+                  "an event with a seat stream may have at most %d seats; read this one in ranges"
+                      .formatted(StreamHub.MAX_EVENT_SEATS))
+              .build());
+    }
+    return new Ranges(states.toByteArray(), indexes.getMin(), indexes.getMax(), null);
+  }
+}
