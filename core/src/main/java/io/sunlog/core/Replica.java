@@ -49,6 +49,7 @@ import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.CommitGuard;
+import io.sunlog.core.recovery.LogComparison;
 import io.sunlog.core.recovery.PeerWatermarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
@@ -93,6 +94,7 @@ public final class Replica {
   private final PeerWatermarks peerWatermarks;
   private final RevertDetector revertDetector;
   private final CommitGuard commitGuard;
+  private final LogComparison logComparison;
   private final Applier applier;
   private final Snapshotter snapshotter;
   private final SnapshotSender snapshotSender;
@@ -181,6 +183,7 @@ public final class Replica {
 
     administrator = new Administrator(context, local.log(), applier, leaderRole, tuner);
     Router router = new Router(context, local, recovery, applier, leaderRole);
+    logComparison = new LogComparison(context, local, router::isServing);
     controlRequests =
         new ControlRequests(
             context,
@@ -287,6 +290,16 @@ public final class Replica {
     if (recovery.isStopping() || !revertDetector.admitMessage(sender, senderBootId, message)) {
       return;
     }
+    if (message instanceof Message.DigestMessage digest) {
+      logComparison.handleMessage(sender, senderBootId, digest);
+      return;
+    }
+    if (logComparison.isPending()) {
+      if (message instanceof Message.Heartbeat heartbeat) {
+        recovery.admitHeartbeat(sender, heartbeat);
+      }
+      return;
+    }
     if (!(message instanceof Message.Heartbeat)
         && !recovery.getEpochGuard().admitsMessage(sender, message)) {
       return;
@@ -369,6 +382,8 @@ public final class Replica {
                   replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
+      case DiskEvent.FeedServed read when read.request().peer() == context.getSelf() ->
+          logComparison.completeRead(read);
       case DiskEvent.HistoryEvent completed -> feedHistory.completeDiskRequest(completed);
       case DiskEvent.SnapshotInstalled installed ->
           applier.runAfterQueuedWork(() -> installSnapshot(installed));
@@ -486,7 +501,10 @@ public final class Replica {
     reads.advanceTime();
     gateway.advanceTime();
     controlRequests.advanceTime();
-    heartbeats.advanceTime();
+    logComparison.advanceTime();
+    if (!logComparison.isPending()) {
+      heartbeats.advanceTime();
+    }
     tuner.compareConfiguration();
     ScopeDemand demand = scopeMeter.takeDemandIfDue();
     if (demand != null) {
@@ -574,7 +592,7 @@ public final class Replica {
 
   private void dispatchMessage(int sender, long senderBootId, Message message) {
     switch (message) {
-      case Message.Heartbeat _, Message.ContinuityCheck _ ->
+      case Message.Heartbeat _, Message.ContinuityCheck _, Message.DigestMessage _ ->
           throw new IllegalStateException("a heartbeat or a check was dispatched twice");
       case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, senderBootId, reply);
       case Message.VoteRequest request -> {

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log id, the permission to bootstrap and the epoch, from {@code init} to the status. */
 class LogIdentityTest {
@@ -110,7 +109,6 @@ class LogIdentityTest {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-55", withExceptions = AssertionError.class)
   void directoryOfAnotherLogOfCffc894IsFencedDuringTheUpgrade() throws Exception {
     Path content = Fixture.extractArchive("released-cffc894-sales.zip", directory.resolve("zip"));
     try (TestDeployment deployment =

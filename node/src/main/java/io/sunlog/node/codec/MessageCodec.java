@@ -127,7 +127,9 @@ public final class MessageCodec {
             Message.FeedReadReply.class,
             Message.FeedRecordHeader.class,
             Message.FeedResultRequest.class,
-            Message.FeedResultChunk.class));
+            Message.FeedResultChunk.class,
+            Message.DigestRequest.class,
+            Message.DigestReply.class));
   }
 
   /** Adds the types that have an encoding of their own. */

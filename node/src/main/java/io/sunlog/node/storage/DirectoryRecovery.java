@@ -103,12 +103,15 @@ final class DirectoryRecovery {
       detachedFeed.renameSegments();
       snapshots.deleteUnusedFiles();
     }
-    if (version == FileKind.MIN_FORMAT_VERSION
-        || FeedRecovery.lacksDeletedPrefix(fileSystem, feedSegments)) {
+    int feedVersion =
+        FeedRecovery.lacksDeletedPrefix(fileSystem, feedSegments)
+            ? FileKind.MIN_FORMAT_VERSION
+            : version;
+    if (feedVersion == FileKind.MIN_FORMAT_VERSION) {
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }
-    long expiryIndex = FeedRecovery.recoverExpiryIndex(fileSystem);
+    long expiryIndex = FeedRecovery.recoverExpiryIndex(fileSystem, feedVersion);
     IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
 

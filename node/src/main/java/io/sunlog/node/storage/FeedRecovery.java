@@ -61,17 +61,24 @@ final class FeedRecovery {
   }
 
   /**
-   * Returns the first index that version 3 had not deleted, or 1, and deletes its file. That
-   * version saved the earlier indexes as absent, although a peer may store them.
+   * Returns the first index that a directory of the earlier {@code version} had not deleted, or 1.
+   * It saved the deleted indexes as absent, although a peer may store them, so they become a gap.
+   * Before version 3 no file tells them from skipped ones, which the peers' reports then restore.
    */
-  static long recoverExpiryIndex(FileSystem fileSystem) throws IOException {
-    if (!fileSystem.listFiles().contains(RetainedIndexFile.NAME)) {
+  static long recoverExpiryIndex(FileSystem fileSystem, int version) throws IOException {
+    boolean hasFile = fileSystem.listFiles().contains(RetainedIndexFile.NAME);
+    if (!hasFile && version >= RetainedIndexFile.FIRST_FORMAT_VERSION) {
       return 1;
     }
     IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
     long index = absent.findNextExcluded(RetainedIndexFile.readIndex(fileSystem));
-    AbsentIndexFile.writeIndexes(fileSystem, absent.withoutIndexes(IndexSet.ofRange(1, index - 1)));
-    fileSystem.deleteFile(RetainedIndexFile.NAME);
+    if (index > 1) {
+      AbsentIndexFile.writeIndexes(
+          fileSystem, absent.withoutIndexes(IndexSet.ofRange(1, index - 1)));
+    }
+    if (hasFile) {
+      fileSystem.deleteFile(RetainedIndexFile.NAME);
+    }
     return index;
   }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 /** Reads the first feed index that the retention of a directory of version 3 had not deleted. */
 final class RetainedIndexFile {
   static final String NAME = FileKind.RETAINED_INDEX.getName();
+  static final int FIRST_FORMAT_VERSION = 3;
 
   private RetainedIndexFile() {}
 

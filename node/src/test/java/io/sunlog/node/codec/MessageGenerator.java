@@ -216,6 +216,18 @@ public final class MessageGenerator {
             random.nextLong(1L << 32)),
         new Message.FeedResultRequest(1L + nextSmallCount(), random.nextInt(1 << 30)),
         new Message.FeedResultChunk(1L + nextSmallCount(), random.nextInt(1 << 30), nextBytes()),
+        new Message.DigestRequest(
+            random.nextLong(), Epoch.createRoot(Epoch.ANONYMOUS_ID, nextSmallCount()), nextCount()),
+        new Message.DigestReply(
+            random.nextLong(),
+            random.nextBoolean()
+                ? null
+                : new PeerEvidence.EntryDigest(
+                    new LogPosition(nextSmallCount(), nextSmallCount()), random.nextLong()),
+            nextCount(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            random.nextBoolean()),
         new Message.FeedPin(1L + nextSmallCount()),
         new Message.TermEndsRequest(nextSmallCount()),
         new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))),

@@ -9,20 +9,18 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetainedIndexFileTest {
   /**
    * Version 2 saved the deleted prefix as absent, and has no file that tells it from a lost one.
    */
   @Test
-  @ExpectedToFail(value = "OTHER-36", withExceptions = AssertionError.class)
   void prefixThatVersion2DeletedIsNotCompactedBeforeThePeersReport(@TempDir Path path)
       throws IOException {
     FileSystem directory = LocalFileSystem.open(path);
     AbsentIndexFile.writeIndexes(directory, IndexSet.ofRange(1, 49));
 
-    long expiryIndex = FeedRecovery.recoverExpiryIndex(directory);
+    long expiryIndex = FeedRecovery.recoverExpiryIndex(directory, 2);
     IndexSet absent = FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100));
 
     try (Feed feed =
@@ -49,7 +47,7 @@ class RetainedIndexFileTest {
     }
 
     for (long expectedExpiryIndex : new long[] {50, 1}) {
-      long expiryIndex = FeedRecovery.recoverExpiryIndex(directory);
+      long expiryIndex = FeedRecovery.recoverExpiryIndex(directory, 3);
       IndexSet absent = FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100));
       try (Feed feed =
           new Feed(

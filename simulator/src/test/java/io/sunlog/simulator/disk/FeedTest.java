@@ -109,7 +109,8 @@ class FeedTest {
   /** Version 2 converted a directory's identity, but recorded no absent indexes. */
   @ParameterizedTest(name = "converted by version 2: {0}")
   @ValueSource(booleans = {false, true})
-  void indexesThatADirectoryOfVersion1HasDeletedAreNoGap(boolean converted) throws IOException {
+  void indexesThatADirectoryOfVersion1HasDeletedAreAnExpiredGap(boolean converted)
+      throws IOException {
     try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
       fixture.appendFeed(50, 60);
       fixture.saveSnapshot(new LogPosition(1, 60));
@@ -119,10 +120,11 @@ class FeedTest {
       disk.deleteFile("absent-indexes");
     }
 
-    for (int start = 0; start < 2; start++) {
+    for (long expectedExpiryIndex : new long[] {50, 1}) {
       try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
-        assertThat(fixture.storage.getFeedCoverage().isComplete()).isTrue();
-        assertThat(fixture.storage.getFeedFirstIndex()).isEqualTo(50);
+        assertThat(fixture.storage.getFeedCoverage().expiryIndex()).isEqualTo(expectedExpiryIndex);
+        assertThat(fixture.storage.getFeedCoverage().getGaps()).isEqualTo(IndexSet.ofRange(1, 49));
+        assertThat(fixture.storage.readFeed(49, 1, 1)).isInstanceOf(FeedReadResult.Missing.class);
       }
     }
   }

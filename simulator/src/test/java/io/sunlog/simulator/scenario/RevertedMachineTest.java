@@ -30,7 +30,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine is reverted with its memory, which breaks its connections, and acts at once. */
 class RevertedMachineTest extends GrantScenario {
@@ -156,20 +155,62 @@ class RevertedMachineTest extends GrantScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-130", withExceptions = AssertionError.class)
   void leaderThatForkedItsLogUnderAnEarlierReleaseSellsNoSeatTwice() throws IOException {
-    stopEarlierReleaseAfterFork();
+    forkLeadersLog();
+    stopEarlierRelease();
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
 
     assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertForkIsFenced();
+  }
+
+  /** The fork's election would need only the six replicas that have neither entry. */
+  @ParameterizedTest(name = "both holders of the sale run: {0}")
+  @ValueSource(booleans = {false, true})
+  void forkOfAnEarlierReleaseDoesNotReplaceASaleOnTwoPeers(boolean bothHoldersRun)
+      throws IOException {
+    forkLeadersLog(this::dropEntriesOutsideAsia);
+    stopEarlierRelease();
+
+    applyToReplicas(
+        SimulatedReplica::startProcess,
+        bothHoldersRun ? getAllReplicas() : getReplicasExcept(SEOUL));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReporters(ProtocolEvent.UNRELATED_EPOCH_DETECTED)).contains(TOKYO_1, TOKYO_2);
+    assertThat(cluster.getStatus(TOKYO_2).term()).isEqualTo(1);
+    getReplica(TOKYO_1).wipeDisk();
+    healCluster();
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     healAndCheckHistory();
   }
 
-  /** This is the step of docs/upgrades.md. */
+  /** The peers then have an entry of a later term at the fork's last index. */
+  @Test
+  void forkOfAnEarlierReleaseIsFencedWhenItStartsLast() throws IOException {
+    forkLeadersLog();
+    stopEarlierRelease();
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
+    assertWritesResume(LONDON_1);
+
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertForkIsFenced();
+  }
+
+  private void assertForkIsFenced() {
+    assertThat(getReplica(TOKYO_1).getStopReason()).contains("fenced: its log has other entries");
+    assertThat(readSeat(TOKYO_2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    getReplica(TOKYO_1).wipeDisk();
+    healAndCheckHistory();
+  }
+
   @Test
   void emptyingTheDirectoryWithAForkOfAnEarlierReleaseKeepsTheSale() throws IOException {
-    stopEarlierReleaseAfterFork();
+    forkLeadersLog();
+    stopEarlierRelease();
 
     getReplica(TOKYO_1).wipeDisk();
     healCluster();
@@ -178,11 +219,14 @@ class RevertedMachineTest extends GrantScenario {
     healAndCheckHistory();
   }
 
-  /** e15b2a44 did not store whether a replica had written its last entries itself. */
-  private void stopEarlierReleaseAfterFork() throws IOException {
-    forkLeadersLog();
+  /** e15b2a44 stored no epoch id, nor whether a replica had written its last entries itself. */
+  private void stopEarlierRelease() throws IOException {
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
     LegacyEpochs.editMetadata(cluster, TOKYO_1, metadata -> metadata.setOwnTail(false));
+    for (int replica : getAllReplicas()) {
+      LegacyEpochs.eraseEpochId(cluster, replica);
+    }
+    network.releaseAllRules();
     network.healAllLinks();
   }
 
@@ -196,15 +240,7 @@ class RevertedMachineTest extends GrantScenario {
         () -> {
           startCluster();
           cluster.acceptForkAfterRevert();
-          network.dropMessages(
-              isTo(TOKYO_1)
-                  .or(isTo(TOKYO_2))
-                  .or(isTo(SEOUL))
-                  .negate()
-                  .and(
-                      envelope ->
-                          envelope.message().getLane() == Lane.BULK
-                              || carriesEntry(_ -> true).test(envelope)));
+          dropEntriesOutsideAsia();
           startRecordLoad(TOKYO_1, ofMillis(50), 20_000);
           cluster.runFor(ofSeconds(5));
           stopLoad();
@@ -443,14 +479,19 @@ class RevertedMachineTest extends GrantScenario {
     healAndCheckHistory();
   }
 
-  /** Returns the isolated leader, which has another order at the position of the sale. */
   private SimulatedReplica forkLeadersLog() {
+    return forkLeadersLog(() -> {});
+  }
+
+  /** Returns the isolated leader, which has another order at the position of the sale. */
+  private SimulatedReplica forkLeadersLog(Runnable beforeSale) {
     useShortLinks();
     SimulatedReplica leader =
         revertMachinePastSale(
             () -> {
               startCluster();
               cluster.acceptForkAfterRevert();
+              beforeSale.run();
             },
             TOKYO_1,
             500);
@@ -474,6 +515,18 @@ class RevertedMachineTest extends GrantScenario {
     cluster.runFor(ofMillis(delayMillis));
     awaitIdleDisk(target).revertMachine(snapshot, target != TOKYO_1);
     return getReplica(target);
+  }
+
+  private void dropEntriesOutsideAsia() {
+    network.dropMessages(
+        isTo(TOKYO_1)
+            .or(isTo(TOKYO_2))
+            .or(isTo(SEOUL))
+            .negate()
+            .and(
+                envelope ->
+                    envelope.message().getLane() == Lane.BULK
+                        || carriesEntry(_ -> true).test(envelope)));
   }
 
   private SimulatedReplica awaitIdleDisk(int replica) {

@@ -32,7 +32,7 @@ public sealed interface Message {
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
       case TransferReport _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
-      case ContinuityCheck _ -> Lane.CONTROL;
+      case ContinuityCheck _, DigestMessage _ -> Lane.CONTROL;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
       case LinkProbePadding _ -> Lane.BULK;
 
@@ -238,6 +238,29 @@ public sealed interface Message {
    *     asks for such a reply
    */
   record ContinuityCheck(long number, boolean reply, PeerEvidence evidence) implements Message {}
+
+  /** A message of the comparison of two logs of an anonymous epoch. */
+  sealed interface DigestMessage extends Message {}
+
+  /** Asks for the digest of {@code index}, or of the last index if that is lower. */
+  record DigestRequest(@Wire.Fixed long requestId, Epoch epoch, long index)
+      implements DigestMessage {}
+
+  /**
+   * Has no {@code digest} if the sender does not store that index.
+   *
+   * @param empty whether the sender's log has no client entry, and so matches every log
+   * @param serving whether the sender serves requests, and has committed an entry of its term
+   * @param overruled whether the sender's log conflicts with those of an election quorum
+   */
+  record DigestReply(
+      @Wire.Fixed long requestId,
+      PeerEvidence.@Nullable EntryDigest digest,
+      long commitIndex,
+      boolean empty,
+      boolean serving,
+      boolean overruled)
+      implements DigestMessage {}
 
   /** A message of a transfer of possibly uncommitted entries without a leader. */
   sealed interface LogTailMessage extends Message {}

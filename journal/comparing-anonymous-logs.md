@@ -1,0 +1,38 @@
+# Logs without an id are compared by content
+
+**Problem.** Three known issues concerned the first start after cffc894 or e15b2a44. Their directories have no log id (WRONG-55), no record that a replica wrote its own last entries (LOSS-130),
+and no record of what its retention deleted (OTHER-36). The first two are one fault: equal terms and indexes were taken for equal entries.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| The upgrade needs all replicas | The foreign directory and the forked one take part too. And 30b2e9ac can have such a log, whose restart needs only seven |
+| Find the last leader in the feed, and use `RevertDetector` | That entry can have expired, and it does nothing for another log |
+| Ignore only the peers that differ | The forked leader has the longest log, and six replicas with neither entry elect it |
+| The side with more holders wins a conflict | A fork can reach more replicas than the two that keep an acknowledged sale |
+| **No part in the protocol before the content matches** | Chosen: `LogComparison` |
+
+## Decisions
+
+- The rule applies to every start in an anonymous epoch, so nothing is stored. Other logs send no new message.
+- One entry is compared: that at the last position with equal terms. It has a log time in milliseconds and a payload. Usually that takes one round trip, and a binary search otherwise.
+- A conflict is decided by a peer that serves requests, or by an election quorum against one directory. Otherwise both sides wait for the operator. That is an outage in place of a guess.
+- The counts and the 4 s are those of the disk's verification, and run at the same time, so seven replicas still suffice.
+- A directory that shares no stored entry with its peers can equal one of another log. [An earlier entry](independent-test-identity.md) called that impossible to decide. It needs no decision: it waits until it is emptied.
+  The price is that step for a replica that was down for longer than the retention, or that has only a snapshot.
+- For OTHER-36, an absent prefix of version 1 or 2 becomes a gap below the expiry index, as that of version 3 does. A prefix that a restore skipped is absent again once all peers have reported.
+
+## Limits
+
+- A fork that the old release had already applied, and then continued with common entries, is not found. Only a comparison of whole feeds or states would find it, and that was not built.
+- Three holders that cannot reach each other for 4 s, one of them reverted, are the case of LOSS-12. They can then also diverge. This was reasoned, not tested.
+
+## Evidence
+
+`check_foreign_directory.py` on three processes of e15b2a44 fenced a shorter and a longer foreign log, and `check_retention_upgrade.py` passed from that release. A fork ran only in the simulator.
+
+The test of LOSS-130 kept the epoch's id, which no log of e15b2a44 has, and now erases it. `FeedTest` required the deleted prefix of version 1 to be absent, which is OTHER-36 itself.
+A wrong guess: the first fix looked only at the identity's version, and missed a converted feed under a later identity.
