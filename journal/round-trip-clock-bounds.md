@@ -83,4 +83,23 @@ The filter was a wrong guess. A discard itself lowers the offset at 100%, so the
 A successor that has restarted since its predecessor's last reply has no samples, and passes on one gain.
 
 The reviewer then showed that the fixed 25 ms do not cover clocks that are 40% fast (`VeryFastLeadersTest`). A bound without a rate was tried: log time is monotonic, so between two replies it is at least the earlier one's.
-That passed at 40%, but not at 100%, and its 100 ms for each takeover failed `LogTimeTest.successorThatReceivedTheLastEntryLateContinuesTheLeadersLogTime`. It was reverted, and that part of WRONG-18 stays open.
+That passed at 40%, but not at 100%, and its 100 ms for each takeover failed `LogTimeTest.successorThatReceivedTheLastEntryLateContinuesTheLeadersLogTime`. It was reverted, and that part of WRONG-18 stayed open.
+
+### The sample at the takeover
+
+Both attempts guessed the gain between a takeover and the first reply after it. The new leader knows the missing input: its log time after its own discard.
+Replies could not carry it, as they come up to 100 ms later, and report the time at which the log stands still, which hides the dip.
+Now a leader's heartbeats carry its corrected log time, and it sends one at its takeover. Each leadership then starts at or below the offset at which the previous one started, so no gain adds up, and the 25 ms are deleted.
+A dip between two heartbeats can hide a gain once for each hold. The fast clock itself times the heartbeats, so that gain is below 100 ms at any rate, which expiry always waits.
+
+Sampling the entries instead was considered, as only they begin holds. It was not built: pacing and catch-up deliver them late, which would make every hold late.
+
+Lateness of a 60 s hold after 40 handoffs, in simulated ms. `FastLeadersTest` has all these cases, and includes the case of `VeryFastLeadersTest`.
+
+| The leader's clocks are fast by | 0% | 8% | 24% | 40% | 100% | 300% |
+|---|---|---|---|---|---|---|
+| Neighbour, before | 1,438 | 1,239 | 550 | **Early** | **Early** | Not run |
+| Neighbour | 430 | 408 | 392 | 476 | 390 | 9,007 |
+| London | 4,750 | 4,585 | 4,597 | 4,697 | 4,659 | 13,398 |
+
+At 300% the hold is late, probably because a leader and its successor both discard one gain. That was not traced, as late is the safe side.

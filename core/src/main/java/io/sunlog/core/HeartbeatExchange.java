@@ -44,11 +44,12 @@ record HeartbeatExchange(
     }
   }
 
-  /** Announces an epoch, a suspicion or a fast ballot without waiting for the interval. */
+  /** Announces an epoch, a takeover, a suspicion or a fast ballot without waiting for the interval. */
   void announceElectionChange() {
     Message.Heartbeat lastHeartbeat = reporter.latest().getHeartbeat();
     if (lastHeartbeat != null
         && (fastElection.hasChangedSince(lastHeartbeat)
+            || (leaderRole.isLeading() && lastHeartbeat.leaderLogTimeMillis() == 0)
             || !lastHeartbeat.epoch().equals(local.metadata().getEpoch()))) {
       sendHeartbeat();
     }
@@ -125,9 +126,6 @@ record HeartbeatExchange(
           .peers()
           .getLogTimes()
           .observeLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
-      if (sender == local.terms().getLeader()) {
-        log.recordLeaderLogTime(reply.logTimeMillis());
-      }
       revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
       offerGate.recordTermEnd(sender, reply.disk().termEnd());
@@ -145,6 +143,11 @@ record HeartbeatExchange(
   }
 
   private void synchronizeLogTime(int sender, long senderBootId, Message.Heartbeat heartbeat) {
+    if (heartbeat.leaderLogTimeMillis() != 0
+        && heartbeat.term() == local.terms().getTerm()
+        && !leaderRole.isLeading()) {
+      local.log().recordLeaderLogTime(heartbeat.leaderLogTimeMillis());
+    }
     long peerMillis =
         local
             .peers()

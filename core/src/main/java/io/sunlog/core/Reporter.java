@@ -60,6 +60,7 @@ record Reporter(
         local.metadata().getEpoch(),
         local.terms().getTerm(),
         context.getNowNanos(),
+        leaderRole.isLeading() ? Math.max(1, local.log().getCorrectedLogTimeMillis()) : 0,
         recovery.getVoterState(),
         recovery.getMark(),
         local.log().getLastPosition(),

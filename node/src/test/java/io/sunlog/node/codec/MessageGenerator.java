@@ -270,6 +270,7 @@ public final class MessageGenerator {
             random.longs(random.nextInt(Epoch.MAX_ANCESTOR_COUNT + 1)).boxed().toList()),
         nextCount(),
         random.nextLong(),
+        nextCount(),
         nextElement(VoterState.values()),
         nextMark(),
         nextPosition(),

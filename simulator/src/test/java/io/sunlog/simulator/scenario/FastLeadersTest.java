@@ -17,9 +17,9 @@ class FastLeadersTest extends Scenario {
   private static final int TTL_SECONDS = 60;
   private static final int HANDOFF_COUNT = 40;
 
-  /** The leadership alternates between tokyo-1 and a neighbour, or a distant replica. */
+  /** The leadership alternates between tokyo-1 and a neighbour, or a distant replica. The leader's clocks gain {@code stepMillis} in every 50 ms. */
   @ParameterizedTest
-  @CsvSource({"false, 12", "true, 12", "false, 4", "true, 4", "false, 0", "true, 0"})
+  @CsvSource({"false, 150", "true, 150", "false, 50", "true, 50", "false, 20", "true, 20", "false, 12", "true, 12", "false, 4", "true, 4", "false, 0", "true, 0"})
   void gainsOfSuccessiveLeadersDoNotShortenHold(boolean distant, int stepMillis) {
     int partner = distant ? LONDON_1 : TOKYO_2;
     startCluster();
@@ -37,8 +37,10 @@ class FastLeadersTest extends Scenario {
     cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).minusMillis(100));
 
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
-    // Each takeover omits the handoff entry's transit time, and 25 ms.
-    cluster.runFor(ofMillis(600 + HANDOFF_COUNT * (distant ? 150 : 30)));
+    // Each takeover omits the handoff entry's transit time. Above 100%, it also discards a
+    // part of its predecessor's gain twice.
+    int excessMillis = stepMillis > 50 ? 2 * stepMillis : 0;
+    cluster.runFor(ofMillis(600 + HANDOFF_COUNT * ((distant ? 125 : 5) + excessMillis)));
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 }

@@ -60,6 +60,7 @@ final class Messages {
         epoch,
         heartbeat.term(),
         heartbeat.sentNanos(),
+        heartbeat.leaderLogTimeMillis(),
         heartbeat.voterState(),
         heartbeat.mark(),
         heartbeat.lastPosition(),

@@ -55,6 +55,8 @@ public sealed interface Message {
   /**
    * Every replica's periodic report to every other.
    *
+   * @param leaderLogTimeMillis 0, or the log time of a sender that leads, less any gain that it has
+   *     yet to discard
    * @param commitPosition the highest that the sender has reached or was told; its log may end
    *     before it
    * @param bootstrapPermitted whether the sender could vote in a bootstrap, now or after a restart
@@ -72,6 +74,7 @@ public sealed interface Message {
       Epoch epoch,
       long term,
       @Wire.Fixed long sentNanos,
+      long leaderLogTimeMillis,
       VoterState voterState,
       DurableWatermark mark,
       LogPosition lastPosition,

@@ -246,8 +246,13 @@ public final class ReplicatedLog {
    * the {@link LogClock}, and so never runs ahead of real time.
    */
   public long getLogTimeMillis() {
-    highestMillis = Math.max(highestMillis, computeLogTime(context.getLogClock().getNanos()));
+    highestMillis = Math.max(highestMillis, getCorrectedLogTimeMillis());
     return highestMillis;
+  }
+
+  /** Returns the log time less any gain for which {@link #getLogTimeMillis} still stands still. */
+  public long getCorrectedLogTimeMillis() {
+    return computeLogTime(context.getLogClock().getNanos());
   }
 
   /** Returns a log time that has passed by a peer's clock too. Commands become due by it. */
@@ -271,21 +276,21 @@ public final class ReplicatedLog {
    */
   public void adoptLogTime(long peerMillis, boolean fromLeader) {
     if ((fromLeader || !logTimeSynchronized)
-        && peerMillis - computeLogTime(context.getLogClock().getNanos()) >= MIN_ADOPTED_MILLIS) {
+        && peerMillis - getCorrectedLogTimeMillis() >= MIN_ADOPTED_MILLIS) {
       setLogTime(peerMillis);
     }
     logTimeSynchronized |= fromLeader;
   }
 
   public void recordLeaderLogTime(long logTimeMillis) {
-    inheritedGain.recordReply(logTimeMillis, context.getNowNanos());
+    inheritedGain.recordSample(logTimeMillis, context.getNowNanos());
   }
 
   /** Stops a new leader's log time for as long as its predecessors' may have gained. */
   public void discardInheritedGain() {
     anchorMillis -=
         inheritedGain.takeGainMillis(
-            computeLogTime(context.getLogClock().getNanos()), context.getNowNanos());
+            getCorrectedLogTimeMillis(), context.getNowNanos());
   }
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */
@@ -293,7 +298,7 @@ public final class ReplicatedLog {
     if (term > getTerm(getLastIndex())) {
       // What this replica's clock has gained during a partition must not enter the log.
       highestMillis = lastEntryMillis;
-      if (computeLogTime(context.getLogClock().getNanos()) < lastEntryMillis) {
+      if (getCorrectedLogTimeMillis() < lastEntryMillis) {
         setLogTime(lastEntryMillis);
       }
     }
