@@ -36,6 +36,7 @@ import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.IdleLogTime;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
@@ -403,6 +404,14 @@ public final class Replica {
    */
   public long getRetentionIndex() {
     return feedHistory.getRetentionIndex();
+  }
+
+  /**
+   * Returns the feed records that storage must keep for each peer. The host passes them on with
+   * {@link #getRetentionIndex}.
+   */
+  public List<FeedDemand> getFeedDemands() {
+    return feedHistory.getDemands();
   }
 
   /**

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +34,7 @@ class ExpiredGapTest {
   void readWithoutFromStartsAfterTheGap(@TempDir Path directory) throws Exception {
     List<ServerConfiguration> configurations = createConfigurations(directory);
     try (MonitoredCluster cluster = new MonitoredCluster(configurations)) {
-      restartReplicaAfterExpiry(cluster);
+      restartReplicaAfterExpiry(cluster, configurations);
       assertThat(
               cluster
                   .sendGet(RETURNING_REPLICA, "/v1/log?event=" + MonitoredCluster.EVENT_ID)
@@ -56,7 +57,7 @@ class ExpiredGapTest {
       throws Exception {
     List<ServerConfiguration> configurations = createConfigurations(directory);
     try (MonitoredCluster cluster = new MonitoredCluster(configurations)) {
-      restartReplicaAfterExpiry(cluster);
+      restartReplicaAfterExpiry(cluster, configurations);
 
       cluster.stopReplica(1);
       Files.move(configurations.get(1).node().dataDirectory(), directory.resolve("lost"));
@@ -71,11 +72,12 @@ class ExpiredGapTest {
 
   private static List<ServerConfiguration> createConfigurations(Path directory) throws Exception {
     return TestConfigurations.createCluster(directory, 3).stream()
-        .map(ExpiredGapTest::limitRetention)
-        .toList();
+        .map(server -> limitRetention(server, 128 << 10))
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static void restartReplicaAfterExpiry(MonitoredCluster cluster) throws Exception {
+  private static void restartReplicaAfterExpiry(
+      MonitoredCluster cluster, List<ServerConfiguration> configurations) throws Exception {
     cluster.startCluster();
     cluster.moveLeader(0);
     cluster.sendTraffic(RETURNING_REPLICA);
@@ -92,6 +94,9 @@ class ExpiredGapTest {
         () ->
             assertThat(cluster.getJson(0, "/v1/log").path("truncated_before").asLong())
                 .isGreaterThan(1));
+    // The returning replica's own retention deletes nothing.
+    configurations.set(
+        RETURNING_REPLICA, limitRetention(configurations.get(RETURNING_REPLICA), 1 << 30));
     cluster.startReplica(RETURNING_REPLICA);
 
     waitUntil(
@@ -123,10 +128,9 @@ class ExpiredGapTest {
     return cluster.getJson(0, "/v1/status").get("snapshot_index").asLong();
   }
 
-  /** The returning replica's own retention deletes nothing. */
-  private static ServerConfiguration limitRetention(ServerConfiguration server) {
+  private static ServerConfiguration limitRetention(
+      ServerConfiguration server, long retentionBytes) {
     NodeConfiguration node = server.node();
-    long retentionBytes = node.self() == RETURNING_REPLICA ? 1 << 30 : 128 << 10;
     return new ServerConfiguration(
         new NodeConfiguration(
             node.clusterId(),

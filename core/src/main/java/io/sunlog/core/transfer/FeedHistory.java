@@ -6,6 +6,7 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
@@ -52,6 +53,7 @@ public final class FeedHistory {
   private boolean restoringCopies;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
   private IndexSet detachedIndexes;
+  private List<FeedDemand> demands;
 
   /** The indexes that storage no longer offers to attach, possibly because of read errors. */
   private IndexSet attemptedIndexes = IndexSet.EMPTY;
@@ -96,6 +98,7 @@ public final class FeedHistory {
     retention =
         new DurableRetention(appliedState.get(), recovered.entries(), local.log().getCommitIndex());
     peerFeeds = new PeerFeeds(context, local);
+    demands = peerFeeds.listDemands();
     sender = new FeedSender(context);
     remoteReads = new RemoteFeedReads(context, peerFeeds);
     fetcher = new FeedFetcher(context, peerFeeds);
@@ -114,6 +117,11 @@ public final class FeedHistory {
   /** See {@link io.sunlog.core.Replica#getRetentionIndex}. */
   public long getRetentionIndex() {
     return retention.getIndex();
+  }
+
+  /** See {@link io.sunlog.core.Replica#getFeedDemands}. */
+  public List<FeedDemand> getDemands() {
+    return demands;
   }
 
   public void setCoverage(FeedCoverage coverage) {
@@ -154,7 +162,8 @@ public final class FeedHistory {
             coverage.expiryIndex(),
             lastIndex,
             coverage.stored().withIndexes(lastCopies),
-            coverage.absent());
+            coverage.absent(),
+            coverage.sizeLimitBytes());
   }
 
   /**
@@ -220,6 +229,7 @@ public final class FeedHistory {
     retention.updateIndex(appliedState.get(), local.disk().getDurableIndex());
     if (sincePeerCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       updateAbsentIndexes();
+      demands = peerFeeds.listDemands();
       retentionProposer.accept(retentionPlanner.computeRetentionIndex(getReportedCoverage()));
     }
     remoteReads.advanceTime(coverage);

@@ -1,13 +1,17 @@
 package io.sunlog.core.transfer;
 
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.IndexSet;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Answers which peers store an index, from the {@link FeedCoverage} in their last heartbeats. */
 final class PeerFeeds {
@@ -46,6 +50,18 @@ final class PeerFeeds {
       }
     }
     return byCopyCount[0].withoutIndexes(byCopyCount[byCopyCount.length - 1]);
+  }
+
+  /** Returns each peer's demand as of its last heartbeat, whether or not it is connected. */
+  List<FeedDemand> listDemands() {
+    return IntStream.range(0, context.getReplicaCount())
+        .filter(peer -> peer != context.getSelf())
+        .mapToObj(
+            peer ->
+                local.peers().getLastHeartbeat(peer) instanceof Message.Heartbeat heartbeat
+                    ? FeedDemand.createFrom(heartbeat.feed(), heartbeat.mark().index())
+                    : FeedDemand.UNKNOWN)
+        .toList();
   }
 
   /** Returns the nearest peer that stores {@code index}, or {@link Membership#NO_REPLICA}. */

@@ -15,8 +15,8 @@ import java.util.Arrays;
  *
  * <p>A replica is stale while it does not serve, or lacks the oldest records that it would keep.
  * While at most {@code f} are stale, each protects only the records that it stores, for {@link
- * #STALE_TIMEOUT_NANOS}. A disconnected one protects none once the others' limits have passed the
- * end of its feed.
+ * #STALE_TIMEOUT_NANOS}. A disconnected one protects none once the others have evicted the records
+ * after the end of its feed.
  */
 final class RetentionPlanner {
   private static final long STALE_TIMEOUT_NANOS = 300_000 * Timeouts.MILLISECOND;
@@ -47,6 +47,7 @@ final class RetentionPlanner {
     int staleCount = Integer.bitCount(staleReplicas);
     boolean tolerated = staleCount <= context.getMembership().getToleratedFailures();
     long index = currentIndex;
+    long contiguousIndex = findContiguousIndex(own, currentIndex);
     for (int replica = 0; replica < staleDurations.length; replica++) {
       FeedCoverage feed = replica == context.getSelf() ? own : peers.getFeed(replica);
       boolean overridable = tolerated && ReplicaSets.contains(staleReplicas, replica);
@@ -54,7 +55,7 @@ final class RetentionPlanner {
         staleDurations[replica].restart();
       }
       if (!staleDurations[replica].hasElapsed(STALE_TIMEOUT_NANOS)
-          && !(staleCount < staleDurations.length && endsBefore(replica, currentIndex))) {
+          && !(staleCount < staleDurations.length && endsBefore(replica, contiguousIndex))) {
         index = Math.min(index, overridable ? findFirstKeptIndex(feed) : feed.expiryIndex());
       }
     }
@@ -72,6 +73,16 @@ final class RetentionPlanner {
   private static long findFirstKeptIndex(FeedCoverage feed) {
     IndexSet kept = feed.stored().withoutIndexes(IndexSet.ofRange(1, feed.expiryIndex() - 1));
     return kept.isEmpty() ? feed.lastIndex() + 1 : kept.ranges().getFirst().first();
+  }
+
+  /** Returns the first index from which the feeds together have all records before {@code end}. */
+  private long findContiguousIndex(FeedCoverage own, long end) {
+    IndexSet unstored = IndexSet.ofRange(1, end - 1).withoutIndexes(own.absent());
+    for (int replica = 0; replica < staleDurations.length; replica++) {
+      FeedCoverage feed = replica == context.getSelf() ? own : peers.getFeed(replica);
+      unstored = unstored.withoutIndexes(feed.stored());
+    }
+    return unstored.isEmpty() ? 1 : unstored.ranges().getLast().last() + 1;
   }
 
   /** Returns whether a disconnected replica's records are not contiguous with {@code index}. */

@@ -61,6 +61,7 @@ public final class FeedAccess {
   /** The protocol thread also calls this before the feed can be read. */
   void exchangeFeedState(Replica replica) {
     storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedIndex));
+    storage.setFeedDemands(replica.getFeedDemands());
     storage.setFeedRetentionIndex(replica.getRetentionIndex());
     replica.setFeedCoverage(storage.getFeedCoverage());
   }

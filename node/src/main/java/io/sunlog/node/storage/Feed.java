@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
@@ -72,6 +73,7 @@ final class Feed implements Closeable {
   private volatile long sizeLimitBytes;
   private volatile long pinnedIndex = Long.MAX_VALUE;
   private volatile long peerPinnedIndex = Long.MAX_VALUE;
+  private volatile List<FeedDemand> demands = List.of(FeedDemand.UNKNOWN);
   private volatile boolean reserveFree = true;
   private volatile FeedUsage usage;
   private volatile long lastIndex;
@@ -454,7 +456,11 @@ final class Feed implements Closeable {
     peerPinnedIndex = index;
   }
 
-  /** Without a free reserve on the volume, neither a pin nor the slack extends the size limit. */
+  void setDemands(List<FeedDemand> demands) {
+    this.demands = demands;
+  }
+
+  /** Without a free reserve on the volume, no pin, demand or slack extends the size limit. */
   void setReserveFree(boolean free) {
     reserveFree = free;
   }
@@ -472,7 +478,7 @@ final class Feed implements Closeable {
 
   /**
    * Advances the expiry index, and drops the segments before the retention index; never the newest.
-   * A feed that is too large also drops expired segments, which become a gap.
+   * A feed that is too large also drops expired segments that no peer needs, which become a gap.
    */
   synchronized void applyRetention() {
     long pinIndex = reserveFree ? Math.min(pinnedIndex, peerPinnedIndex) : Long.MAX_VALUE;
@@ -487,7 +493,8 @@ final class Feed implements Closeable {
       FeedSegment oldest = requireNonNull(segments.firstEntry()).getValue();
       if (oldest.lastIndex >= retentionIndex
           && (oldest.lastIndex >= Math.min(expiryIndex, pinIndex)
-              || !exceedsSizeLimit(totalBytes - slackBytes, oldest))) {
+              || !exceedsSizeLimit(totalBytes - slackBytes, oldest)
+              || (reserveFree && isDemanded(oldest, totalBytes - oldest.sizeBytes)))) {
         break;
       }
       totalBytes -= oldest.sizeBytes;
@@ -495,6 +502,10 @@ final class Feed implements Closeable {
     }
     usage = createUsage(totalBytes);
     publishCoverage();
+  }
+
+  private boolean isDemanded(FeedSegment segment, long laterBytes) {
+    return demands.stream().anyMatch(demand -> demand.includesAny(getIndexes(segment), laterBytes));
   }
 
   private synchronized void advanceExpiryIndex() {
@@ -613,7 +624,8 @@ final class Feed implements Closeable {
             expiryIndex,
             lastIndex,
             storedIndexes.withoutIndexes(IndexSet.ofRange(1, retentionIndex - 1)),
-            absentIndexes.intersectWith(retained).withoutIndexes(storedIndexes));
+            absentIndexes.intersectWith(retained).withoutIndexes(storedIndexes),
+            sizeLimitBytes);
   }
 
   private static IndexSet getIndexes(FeedSegment segment) {

@@ -7,6 +7,7 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.disk.SnapshotReader;
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IdleLogTime;
 import io.sunlog.core.model.log.LogEntry;
@@ -209,6 +210,11 @@ public final class Storage implements Closeable {
   /** Takes {@link io.sunlog.core.Replica#getRetentionIndex}. Any thread may call it. */
   public void setFeedRetentionIndex(long index) {
     feed.setCommittedRetentionIndex(index);
+  }
+
+  /** Takes {@link io.sunlog.core.Replica#getFeedDemands}. Any thread may call it. */
+  public void setFeedDemands(List<FeedDemand> demands) {
+    feed.setDemands(demands);
   }
 
   /**

@@ -309,7 +309,8 @@ public final class MessageGenerator {
             1L + nextSmallCount(),
             nextSmallCount(),
             nextIndexSet(),
-            nextIndexSet()));
+            nextIndexSet(),
+            nextCount()));
   }
 
   private MonitoringReport nextMonitoringReport() {

@@ -38,6 +38,7 @@ public final class ClusterBuilder {
   int segmentBytes = 4096;
   LogId logId = LogId.deriveFrom(Environment.CLUSTER_ID);
   IntToLongFunction feedRetentionBytes = _ -> Long.MAX_VALUE;
+  boolean volumesNearlyFull;
   boolean encodesMessages = true;
   @Nullable Consumer<String> trace;
 
@@ -147,6 +148,12 @@ public final class ClusterBuilder {
   /** Sets each replica's size limit, by its index. */
   public ClusterBuilder setFeedRetentionBytes(IntToLongFunction feedRetentionBytes) {
     this.feedRetentionBytes = feedRetentionBytes;
+    return this;
+  }
+
+  /** Leaves every volume with less free space than the feed's reserve. */
+  public ClusterBuilder setVolumesNearlyFull(boolean volumesNearlyFull) {
+    this.volumesNearlyFull = volumesNearlyFull;
     return this;
   }
 

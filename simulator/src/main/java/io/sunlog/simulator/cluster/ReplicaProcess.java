@@ -350,6 +350,7 @@ final class ReplicaProcess implements Effects {
 
   private void runTick() {
     storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedFeedIndex));
+    storage.setFeedDemands(replica.getFeedDemands());
     storage.setFeedRetentionIndex(replica.getRetentionIndex());
     replica.setFeedCoverage(storage.getFeedCoverage());
     replica.advanceTime(readClocks());

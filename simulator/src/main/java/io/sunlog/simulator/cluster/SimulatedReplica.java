@@ -5,6 +5,8 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
@@ -168,6 +170,11 @@ public final class SimulatedReplica {
                   Duration.ofDays(1),
                   () -> storageTime),
               loader);
+      if (options.volumesNearlyFull) {
+        FeedRetention retention =
+            new FeedRetention(options.feedRetentionBytes.applyAsLong(index), 1, Duration.ofDays(1));
+        storage.setFeedSizeLimit(new FeedSizeLimit(retention, () -> 1L << 40, () -> 0));
+      }
       process = new ReplicaProcess(environment, this, network, storage, loader);
     } catch (IOException | RuntimeException failure) {
       handleFailure(failure);

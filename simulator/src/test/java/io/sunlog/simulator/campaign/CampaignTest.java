@@ -48,7 +48,6 @@ class CampaignTest {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-141", withExceptions = AssertionError.class)
   void feedKeepsWhatTheLargerRetentionsCover() {
     assertThat(LongStream.of(91_000_253, 91_000_814, 91_001_153))
         .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());

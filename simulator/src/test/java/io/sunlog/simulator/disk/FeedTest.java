@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
@@ -267,12 +268,13 @@ class FeedTest {
   }
 
   @Test
-  void fullVolumeLeavesNoSlackAndNoPin() throws IOException {
+  void fullVolumeLeavesNoSlackPinOrDemand() throws IOException {
     StorageFixture fixture =
         new StorageFixture(disk, createOptions(512).withFeedRetention(8000, Duration.ofDays(1)));
     fixture.storage.setFeedSizeLimit(
         new FeedSizeLimit(new FeedRetention(8000, 1, Duration.ofDays(1)), () -> 1 << 20, () -> 0));
     fixture.storage.pinFeed(1);
+    fixture.storage.setFeedDemands(List.of(FeedDemand.UNKNOWN));
     fixture.appendFeed(1, 1000);
 
     fixture.storage.runMaintenance();

@@ -79,6 +79,7 @@ final class StorageFixture implements AutoCloseable {
       throws IOException {
     this.reader = reader == null ? new ContentReader() : reader;
     storage = Storage.open(fileSystem, IDENTITY, options, this.reader);
+    storage.setFeedDemands(List.of());
     recovered = storage.getRecoveredState();
   }
 

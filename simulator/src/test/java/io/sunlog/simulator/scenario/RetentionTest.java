@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -14,6 +15,7 @@ import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message.FeedExtentRequest;
+import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
@@ -26,7 +28,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The retention index in the log, with equal and different limits. */
 class RetentionTest extends Scenario {
@@ -161,11 +164,7 @@ class RetentionTest extends Scenario {
   @Test
   void recordsThatThreeStoppedReplicasKeepNeverExpire() {
     int[] large = {SEOUL, LONDON_1, LONDON_2};
-    builder.setFeedRetentionBytes(
-        replica ->
-            replica == SEOUL || replica == LONDON_1 || replica == LONDON_2
-                ? LARGE_BYTES
-                : SMALL_BYTES);
+    useLargeLimitOn(large);
     startClusterWithSale();
     appendRecords(128);
     applyToReplicas(SimulatedReplica::killProcess, large);
@@ -213,20 +212,140 @@ class RetentionTest extends Scenario {
 
   /** The largest replica stays connected, but gets no entries while the others expire them. */
   @Test
-  @ExpectedToFail(value = "OTHER-31", withExceptions = AssertionError.class)
-  void feedStartsAfterAGapThatExpiredWhileTheLargestReplicaLagged() {
-    builder.setFeedRetentionBytes(replica -> replica == SEOUL ? LARGE_BYTES : SMALL_BYTES);
+  void smallReplicasKeepWhatALaggingLargeOneLacks() throws IOException {
+    useLargeLimitOn(SEOUL);
     startClusterWithSale();
-    Rule delay =
-        network.dropMessages(
-            isTo(SEOUL).and(envelope -> envelope.message().getLane() != Lane.CONTROL));
+    Rule delay = dropEntriesTo(SEOUL);
     appendRecords(256);
     delay.releaseMessages();
     cluster.runFor(ofSeconds(10));
 
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(SEOUL);
+    assertWholeHistoryOn(SEOUL);
+    assertThat(computeFeedBytes(TOKYO_1)).isLessThanOrEqualTo(SMALL_BYTES * 9 / 8);
+  }
+
+  @ParameterizedTest(name = "{0} times the small limit")
+  @ValueSource(ints = {1, 2})
+  void feedStartsAfterAGapThatExpiredWhileTheLargestReplicaLagged(int factor) throws IOException {
+    long largestBytes = factor * SMALL_BYTES;
+    builder.setFeedRetentionBytes(replica -> replica == SEOUL ? largestBytes : SMALL_BYTES);
+    startClusterWithSale();
+    Rule delay = dropEntriesTo(SEOUL);
+    appendRecords(256);
+    assertThat(computeFeedBytes(TOKYO_1)).isBetween(largestBytes, largestBytes * 5 / 4);
+    delay.releaseMessages();
+    cluster.runFor(ofSeconds(10));
+
     FeedCoverage coverage = getCoverage(SEOUL);
+    assertThat(coverage.getFirstIndex()).isGreaterThan(saleIndex);
     assertThat(coverage.stored())
         .isEqualTo(IndexSet.ofRange(coverage.getFirstIndex(), coverage.lastIndex()));
+  }
+
+  @Test
+  void recordsThatFitOnNoVolumeAreReportedAsAGap() throws IOException {
+    useLargeLimitOn(SEOUL);
+    builder.setVolumesNearlyFull(true);
+    startClusterWithSale();
+    Rule delay = dropEntriesTo(SEOUL);
+    appendRecords(256);
+    assertThat(computeFeedBytes(TOKYO_1)).isLessThanOrEqualTo(SMALL_BYTES);
+    delay.releaseMessages();
+    cluster.runFor(ofSeconds(10));
+
+    IndexSet.Range gap = getCoverage(SEOUL).absent().ranges().getFirst();
+    for (int replica : getAllReplicas()) {
+      assertThat(readIndex(replica, saleIndex).records()).hasSize(1);
+      assertThat(readIndex(replica, gap.first()))
+          .isInstanceOf(FeedReadResult.Compacted.class)
+          .extracting(FeedReadResult::firstIndex)
+          .isEqualTo(gap.last() + 1);
+      assertThat(readIndex(replica, gap.last() + 1).records()).hasSize(1);
+    }
+  }
+
+  @Test
+  void smallReplicasKeepWhatThreeStoppedLargeOnesLack() {
+    int[] large = {SEOUL, LONDON_1, LONDON_2};
+    useLargeLimitOn(large);
+    startClusterWithSale();
+    applyToReplicas(SimulatedReplica::killProcess, large);
+    appendRecords(256);
+    healCluster();
+    cluster.runFor(ofSeconds(10));
+
+    assertWholeHistoryOn(large);
+  }
+
+  @Test
+  void restartedSmallReplicasKeepRecordsForAPeerThatHasNotReported() {
+    useLargeLimitOn(SEOUL);
+    startClusterWithSale();
+    getReplica(SEOUL).killProcess();
+    appendRecords(256);
+    applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(SEOUL));
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(SEOUL));
+    cluster.runFor(ofSeconds(10));
+    healCluster();
+    cluster.runFor(ofSeconds(10));
+
+    assertWholeHistoryOn(SEOUL);
+  }
+
+  @Test
+  void smallReplicasKeepWhatALargeOneHasNotSynced() {
+    useLargeLimitOn(SEOUL);
+    builder.setLimits(Limits.DEFAULT);
+    startClusterWithSale();
+    getReplica(SEOUL).hangDiskQueue(DiskRequest.Queue.LOG);
+    long unsyncedIndex = sellSeat(TOKYO_1, SEAT + 1).getResponse().getIndex();
+    appendRecords(128);
+
+    assertThat(getCoverage(SEOUL).stored().containsIndex(unsyncedIndex)).isTrue();
+    assertThat(getCoverage(TOKYO_1).expiryIndex()).isGreaterThan(unsyncedIndex);
+    assertThat(getCoverage(TOKYO_1).stored().containsIndex(unsyncedIndex)).isTrue();
+  }
+
+  @Test
+  void smallSurvivorKeepsItsRecordsUntilTheReplacedDisksHaveThem() {
+    int[] lost = getReplicasExcept(TOKYO_1);
+    useLargeLimitOn(lost);
+    startClusterWithSale();
+    applyToReplicas(SimulatedReplica::wipeDisk, lost);
+    cluster.runFor(ofSeconds(5));
+    Rule delay =
+        network.dropMessages(
+            envelope ->
+                envelope.message() instanceof FeedExtentRequest(IndexSet.Range gap)
+                    && gap.first() <= saleIndex);
+    applyToReplicas(SimulatedReplica::startProcess, lost);
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(TOKYO_1, new Recover(true)));
+    assertWritesResume(TOKYO_1);
+    appendRecords(128);
+    assertThat(getCoverage(SEOUL).getMissing().containsIndex(saleIndex)).isTrue();
+    delay.releaseMessages();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getCoverage(TOKYO_1).expiryIndex()).isGreaterThan(saleIndex);
+    for (int replica : getAllReplicas()) {
+      assertThat(readIndex(replica, saleIndex).records()).hasSize(1);
+    }
+  }
+
+  @Test
+  void smallReplicasStopKeepingRecordsForALargeOneAfterFiveMinutes() throws IOException {
+    useLargeLimitOn(SEOUL);
+    startClusterWithSale();
+    getReplica(SEOUL).killProcess();
+    appendRecords(256);
+    assertThat(computeFeedBytes(TOKYO_1)).isGreaterThan(4 * SMALL_BYTES);
+
+    cluster.runFor(ofMinutes(5));
+
+    assertThat(computeFeedBytes(TOKYO_1)).isLessThanOrEqualTo(SMALL_BYTES * 9 / 8);
+    assertFeedsStartAt(getRetentionIndex(), getReplicasExcept(SEOUL));
   }
 
   @Test
@@ -280,6 +399,26 @@ class RetentionTest extends Scenario {
         assertThat(inspector.getReport().damage()).isEmpty();
       }
       healCluster();
+    }
+  }
+
+  private void useLargeLimitOn(int... replicas) {
+    builder.setFeedRetentionBytes(
+        replica ->
+            Arrays.stream(replicas).anyMatch(large -> large == replica)
+                ? LARGE_BYTES
+                : SMALL_BYTES);
+  }
+
+  private Rule dropEntriesTo(int replica) {
+    return network.dropMessages(
+        isTo(replica).and(envelope -> envelope.message().getLane() != Lane.CONTROL));
+  }
+
+  private void assertWholeHistoryOn(int... replicas) {
+    for (int replica : replicas) {
+      assertThat(getCoverage(replica).stored())
+          .isEqualTo(IndexSet.ofRange(1, getCoverage(replica).lastIndex()));
     }
   }
 

@@ -13,15 +13,17 @@ import io.sunlog.core.model.support.Wire;
  * @param stored the indexes on the replica's disk
  * @param absent the indexes that no replica stores: a restore or a recovery skipped them, or they
  *     lost every copy
+ * @param sizeLimitBytes this replica's size limit; {@link Long#MAX_VALUE} if none is known
  */
 public record FeedCoverage(
     @Wire.Range(min = 1) long retentionIndex,
     @Wire.Range(min = 1) long expiryIndex,
     @Wire.Range long lastIndex,
     IndexSet stored,
-    IndexSet absent) {
+    IndexSet absent,
+    @Wire.Range(max = Long.MAX_VALUE) long sizeLimitBytes) {
   public static final FeedCoverage EMPTY =
-      new FeedCoverage(1, 1, 0, IndexSet.EMPTY, IndexSet.EMPTY);
+      new FeedCoverage(1, 1, 0, IndexSet.EMPTY, IndexSet.EMPTY, Long.MAX_VALUE);
 
   /** Returns the first index that this replica or a peer may store. */
   public long getFirstIndex() {
