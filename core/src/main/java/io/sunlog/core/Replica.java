@@ -301,6 +301,10 @@ public final class Replica {
       }
       return;
     }
+    if (message instanceof Message.ContinuityCheck check) {
+      revertDetector.handleCheck(sender, senderBootId, check);
+      return;
+    }
     if (!(message instanceof Message.Heartbeat)
         && !recovery.getEpochGuard().admitsMessage(sender, message)) {
       return;
@@ -310,8 +314,6 @@ public final class Replica {
     }
     if (message instanceof Message.Heartbeat heartbeat) {
       heartbeats.handleHeartbeat(sender, senderBootId, heartbeat);
-    } else if (message instanceof Message.ContinuityCheck check) {
-      revertDetector.handleCheck(sender, senderBootId, check);
     } else {
       dispatchUnlessFenced(sender, senderBootId, message);
     }

@@ -196,10 +196,14 @@ public final class RevertDetector implements LogListener {
     }
   }
 
+  /**
+   * Handles a check from any epoch, since the heartbeat that reports a new one waits for the check.
+   * Only the entries of this replica's epoch are compared.
+   */
   public void handleCheck(int sender, long senderBootId, Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();
     PeerStart start = peers[sender].startsByBootId.get(senderBootId);
-    boolean contradicted = evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
+    boolean contradicted = recovery.getEpochGuard().admitsMessage(sender, check) && evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
     // An unknown start may be fenced, so its entries only withhold the reply until its heartbeat.
     if (hasForgotten(evidence, start) || (start != null && contradicted)) {
       recovery.stopAsReverted(

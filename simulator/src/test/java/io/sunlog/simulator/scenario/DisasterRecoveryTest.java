@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.Recover;
@@ -53,6 +54,25 @@ class DisasterRecoveryTest extends Scenario {
     assertWritesResume(getAllReplicas());
     assertThat(getReporters(ELECTION_WON)).singleElement().isIn(VIRGINIA_1, VIRGINIA_2);
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  /** Each has last heard the other in the old epoch, and awaits a check before any heartbeat. */
+  @Test
+  void survivorsThatEnterTheNewEpochApartReconnect() {
+    replaceLostDisks();
+    network.runBeforeNextMessage(
+        envelope -> envelope.message() instanceof Message.VoteRequest,
+        () -> network.cutLink(FRANKFURT_1, LONDON_2));
+    awaitOk(cluster.submitRequest(TOKYO_1, new Recover(true)));
+    cluster.runFor(ofSeconds(3));
+
+    network.healAllLinks();
+    network.reopenStreams(FRANKFURT_1);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(cluster.getStatus(FRANKFURT_1).peers().get(LONDON_2).connected()).isTrue();
+    assertThat(cluster.getStatus(LONDON_2).peers().get(FRANKFURT_1).connected()).isTrue();
     healAndCheckHistory();
   }
 
