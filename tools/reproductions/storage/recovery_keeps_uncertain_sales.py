@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A recovery discards the acknowledged sales whose commit the only survivor had not learned.
+"""A recovery discards or renumbers the acknowledged sales whose commit the only survivor had not learned.
 
 The leader is 100 ms from the survivor, and all replicas are killed under load. --control: the load ends 2 s earlier.
 """
@@ -46,7 +46,7 @@ def run_test():
         log_step(len(order_ids_by_seat), "acknowledged sales,", len(moved), "with a new id")
         lost = [seat for seat in order_ids_by_seat if seat not in new_ids_by_seat]
         reissued = [order_id for seat, order_id in order_ids_by_seat.items() if seats_by_new_id.get(order_id, seat) != seat]
-        return (lost or reissued) and f"lost seats: {lost}; ids that name another order: {reissued}"
+        return (lost or moved or reissued) and f"lost seats: {lost}; seats with a new id: {moved}; ids that name another order: {reissued}"
 
 
 run_scenario(run_test)

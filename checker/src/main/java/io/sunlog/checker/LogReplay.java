@@ -41,6 +41,11 @@ final class LogReplay {
   private long appliedIndex;
   private long entryCount;
 
+  /** The entries through this index have the ids of indexes that are {@link #idOffset} lower. */
+  private long lastMovedIndex;
+
+  private long idOffset;
+
   /** Whether the feed starts after the entry that may have set the inventory version. */
   private boolean isVersionUnknown;
 
@@ -152,6 +157,9 @@ final class LogReplay {
     changedSeats.clear();
     if (entry.hasWrite()) {
       applyWrite(entry);
+    } else if (entry.hasRecovery()) {
+      lastMovedIndex = entry.getIndex() + entry.getRecovery().getFormerIdCount();
+      idOffset = entry.getIndex() - entry.getRecovery().getLastKeptIndex();
     } else if (entry.hasClusterVersion()) {
       setVersion(entry.getClusterVersion().getInventory());
     } else if (entry.hasMemoryBudget()) {
@@ -195,7 +203,8 @@ final class LogReplay {
     }
     Response expected;
     try {
-      expected = model.applyNormalizedWrite(entry.getIndex(), entry.getLogTimeMs(), body);
+      long idIndex = entry.getIndex() - (entry.getIndex() <= lastMovedIndex ? idOffset : 0);
+      expected = model.applyNormalizedWrite(idIndex, entry.getLogTimeMs(), body);
     } catch (IllegalArgumentException e) {
       reportWrongResult(entry, "that request is invalid: " + e.getMessage());
       return;

@@ -120,7 +120,7 @@ final class ParallelCheck {
       entryCount++;
       routed.cause = cause;
       roundEntries.add(routed);
-      if (entry.hasClusterVersion()) {
+      if (entry.hasClusterVersion() || entry.hasRecovery()) {
         partitions.forEach(partition -> partition.addStep(routed));
       } else {
         addStep(routed.eventHash, routed);

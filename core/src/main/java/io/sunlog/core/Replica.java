@@ -145,6 +145,9 @@ public final class Replica {
             ? loader.createEmptyState(options.membership())
             : loader.takeState(snapshot);
     local = LocalState.recover(context, recovered, state.getPrefix());
+    if (recovered.damage() != null) {
+      local.restoreSnapshotDigest(state.findLastEntryDigest());
+    }
     local.dropUncomparedEntries(state.getIndex());
     terms = local.terms();
     takenCommitIndex = local.log().getCommitIndex();

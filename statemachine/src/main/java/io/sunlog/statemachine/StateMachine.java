@@ -27,7 +27,7 @@ public interface StateMachine {
    * commands. A command that cannot be executed returns a result that says so; an exception stops
    * the replica.
    *
-   * @param index the command's log index: increasing, with gaps
+   * @param index the log index at which the command was appended: increasing, with gaps
    * @param logTimeMillis the command's log time: never decreasing, and never faster than real time
    */
   byte[] apply(long index, long logTimeMillis, byte[] command);
@@ -45,8 +45,9 @@ public interface StateMachine {
 
   /**
    * Returns {@code command} with {@code moveIndex} applied to each log index that it names,
-   * computed without state. A disaster recovery executes the last commands of a log at new indexes.
-   * Return {@code command} if it names no id that {@link #apply} derives from its {@code index}.
+   * computed without state. A disaster recovery executes the last commands of a log with new
+   * indexes if a release before protocol 4 wrote them, so later commands need no case. Return
+   * {@code command} if it names no id that {@link #apply} derives from its {@code index}.
    *
    * @throws UnsupportedOperationException by default, so that a recovery with such commands is
    *     refused instead of changing their results

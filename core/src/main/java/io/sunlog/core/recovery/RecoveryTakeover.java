@@ -70,11 +70,32 @@ public final class RecoveryTakeover {
 
   /** Throws what {@code StateMachine.moveCommand} would throw for an uncertain command. */
   public void checkTailIsMovable() {
-    long firstIndex = Math.max(certainPrefix.findLastIndex(), log.getCommitIndex()) + 1;
+    if (!needsNewIds()) {
+      return;
+    }
     TailMover mover = new TailMover(applier.getEmptyStateMachine(), context.getSelf());
-    log.getEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE).stream()
+    listEntriesAfter(findLastCertainIndex()).stream()
         .flatMap(entry -> entry.expandCommands().stream())
         .forEach(entry -> mover.movePayload(entry.decodePayload(), LongUnaryOperator.identity()));
+  }
+
+  /** Returns whether a recovery would give the uncertain commands new ids. */
+  public boolean needsNewIds() {
+    long lastCertainIndex = findLastCertainIndex();
+    Payload.ClusterVersion version = applier.getState().getClusterVersion();
+    for (LogEntry entry :
+        log.getEntries(applier.getAppliedIndex() + 1, lastCertainIndex, Long.MAX_VALUE)) {
+      version = version.advanceTo(entry);
+    }
+    return TailMover.needsNewIds(listEntriesAfter(lastCertainIndex), version);
+  }
+
+  private long findLastCertainIndex() {
+    return Math.max(certainPrefix.findLastIndex(), log.getCommitIndex());
+  }
+
+  private List<LogEntry> listEntriesAfter(long index) {
+    return log.getEntries(index + 1, log.getLastIndex(), Long.MAX_VALUE);
   }
 
   /** Starts after this replica has won the current term. */
@@ -137,12 +158,13 @@ public final class RecoveryTakeover {
     long commitIndex = log.getCommitIndex();
     long lastIndex = log.getLastIndex();
     List<LogEntry> tail = log.getEntries(commitIndex + 1, lastIndex, Long.MAX_VALUE);
+    boolean renumbered = TailMover.needsNewIds(tail, applier.getState().getClusterVersion());
     LogEntry recoveryEntry =
         LogEntry.create(
                 IndexRanges.chooseStart(lastIndex, context.getRandom()),
                 term,
                 tail.isEmpty() ? log.getLogTimeMillis() : tail.getFirst().getLogTimeMillis(),
-                new Payload.Recovery(commitIndex, lastIndex - commitIndex))
+                new Payload.Recovery(commitIndex, lastIndex - commitIndex, renumbered))
             .withWallTime(context.getWallTimeMillis());
     List<LogEntry> entries = new ArrayList<>(List.of(recoveryEntry));
     entries.addAll(

@@ -10,12 +10,28 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites the uncertain tail of a log for the indexes that follow a recovery entry.
+ * Rewrites the uncertain tail of a log for the indexes that follow a recovery entry. Commands keep
+ * their bytes and their ids, unless {@link #needsNewIds}.
  *
  * @param stateMachine an empty instance
  * @param leader the recovery's winner
  */
 record TailMover(StateMachine stateMachine, int leader) {
+  private static final int FIRST_PROTOCOL_WITH_PADDING = 4;
+
+  /**
+   * Returns whether an earlier release wrote a command of {@code tail}, before which {@code
+   * version} holds. Such a leader's successor may have issued the same ids to other writes.
+   */
+  static boolean needsNewIds(List<LogEntry> tail, Payload.ClusterVersion version) {
+    for (LogEntry entry : tail) {
+      version = version.advanceTo(entry);
+      if (entry.hasCommands()) {
+        return version.protocol() < FIRST_PROTOCOL_WITH_PADDING;
+      }
+    }
+    return false;
+  }
 
   /**
    * Returns one entry for each index of {@code tail}, in the term of {@code recoveryEntry}.
@@ -32,7 +48,10 @@ record TailMover(StateMachine stateMachine, int leader) {
       wallClock = wallClock.advanceTo(original);
       for (LogEntry entry : original.expandCommands()) {
         long index = entry.getIndex() + offset;
-        Payload payload = movePayload(entry.decodePayload(), moveIndex);
+        Payload payload =
+            entry.hasCommands() && !recovery.renumbered()
+                ? entry.decodePayload()
+                : movePayload(entry.decodePayload(), moveIndex);
         LogEntry copy =
             payload == null
                 ? entry.withPosition(index, recoveryEntry.getTerm())

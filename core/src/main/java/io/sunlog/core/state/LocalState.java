@@ -91,6 +91,16 @@ public record LocalState(
   }
 
   /**
+   * Takes the digest of the snapshot's last entry, if a damaged log has lost that entry. Without
+   * one, the entry's writer would have to assume that its own copy is forked.
+   */
+  public void restoreSnapshotDigest(@Nullable EntryDigest digest) {
+    if (digest != null && findEntryDigest(digest.position().index()) == null) {
+      metadata.addSnapshotDigest(digest, log.getCommitIndex());
+    }
+  }
+
+  /**
    * Returns the digest at {@code index} if that entry is cached, precedes the cache, or ends an
    * installed snapshot. Otherwise returns null.
    */

@@ -106,6 +106,8 @@ record MessageValidator(int replicaCount) {
           Payload.PolicyChange _,
           Payload.Recovery _,
           Payload.Retention _,
+          Payload.Padding _,
+          Payload.WindowSize _,
           Payload.ActivateGrant _,
           Payload.ClusterVersion _,
           Payload.RevokeGrant _ -> {}

@@ -12,6 +12,7 @@ import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.MemoryBudgetEntry;
 import io.sunlog.api.v1.NoOpEntry;
 import io.sunlog.api.v1.OperatorActionEntry;
+import io.sunlog.api.v1.PaddingEntry;
 import io.sunlog.api.v1.PolicyEntry;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.RecoveryEntry;
@@ -44,6 +45,7 @@ public final class FeedTranslator {
   private static final int DEFAULT_LIMIT = 1000;
   private static final int INITIAL_EXTRA_BYTES = 112;
   private static final String RETENTION_SETTING = "retention_index";
+  private static final String WINDOW_SETTING = "index_window";
 
   private final ClientIdCodec clientIds;
   private final Membership membership;
@@ -200,8 +202,15 @@ public final class FeedTranslator {
               PolicyEntry.newBuilder()
                   .setSetting(RETENTION_SETTING)
                   .setValue(Long.toString(firstIndex)));
-      case Payload.Recovery(long lastKeptIndex, _) ->
-          entry.setRecovery(RecoveryEntry.newBuilder().setLastKeptIndex(lastKeptIndex));
+      case Payload.Padding _ -> entry.setPadding(PaddingEntry.getDefaultInstance());
+      case Payload.WindowSize(int size) ->
+          entry.setPolicy(
+              PolicyEntry.newBuilder().setSetting(WINDOW_SETTING).setValue(Integer.toString(size)));
+      case Payload.Recovery(long lastKeptIndex, long movedCount, boolean renumbered) ->
+          entry.setRecovery(
+              RecoveryEntry.newBuilder()
+                  .setLastKeptIndex(lastKeptIndex)
+                  .setFormerIdCount(renumbered ? 0 : movedCount));
       case Payload.PolicyChange change ->
           entry.setPolicy(formatSettings(Map.of(change.setting(), change.value())));
       case Payload.InitialSettings initial -> entry.setPolicy(formatSettings(initial.values()));

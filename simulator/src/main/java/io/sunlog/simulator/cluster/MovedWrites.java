@@ -14,15 +14,14 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The writes that recoveries have executed at new indexes, and so with new ids. */
+/** The writes that recoveries have executed at new indexes. */
 final class MovedWrites {
-  /** A hold id, an order id or an index, in the text format of a feed entry. */
-  private static final Pattern INDEX_FIELD =
-      Pattern.compile("((?:hold|order)_ids?: \"[ho]|index: )(\\d+)");
+  /** An index, in the text format of a feed entry. */
+  private static final Pattern INDEX_FIELD = Pattern.compile("(index: )(\\d+)");
 
   private final Map<WriteIdentity, Request> requests = new HashMap<>();
 
-  /** Throws if a moved entry differs from its earlier execution by more than its ids. */
+  /** Throws if a moved entry differs from its earlier execution by more than its indexes. */
   MovedWrites(LogMonitor logs, FeedTranslator translator) {
     Payload.Recovery recovery = new Payload.Recovery(0, 0);
     long offset = 0;
@@ -72,7 +71,10 @@ final class MovedWrites {
     return text.replaceFirst("(?m)^term: .*", "");
   }
 
-  /** Returns {@code operation} with the new ids and no response, or null if it has not moved. */
+  /**
+   * Returns {@code operation} without its response, whose index has changed, or null if it has not
+   * moved.
+   */
   @Nullable Operation findMovedOperation(Operation operation) {
     if (!WriteIdentity.isWrite(operation.request())) {
       return null;

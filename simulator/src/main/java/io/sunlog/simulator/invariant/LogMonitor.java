@@ -55,6 +55,7 @@ public final class LogMonitor {
   private final NavigableSet<Long> usedIndexes = new TreeSet<>();
   private final Map<LogPosition, AppliedEntry> discardedRecords = new HashMap<>();
   private final Map<Long, LogPosition> formerPositionsByIndex = new HashMap<>();
+  private final Map<Long, LogEntry> commandsByIndex = new HashMap<>();
   private EntryNode newest;
   private boolean recoveryLossAccepted;
   private boolean forkAccepted;
@@ -258,7 +259,7 @@ public final class LogMonitor {
 
   private Expansion expandEntry(LogEntry entry) {
     CommandBatch batch = entry.getBatch();
-    if (entry.getIndexCount() > 1) {
+    if (batch != null && entry.getIndexCount() > 1) {
       coverage.countState(
           entry.getIntent() == null ? RareState.BATCH_APPENDED : RareState.BATCH_INTENT_APPENDED);
     }
@@ -273,6 +274,7 @@ public final class LogMonitor {
     for (LogEntry entry : entries) {
       EntryNode node = nodes.get(entry.getPosition());
       if (node == null) {
+        requireUnusedIndex(parent, entry);
         node = addNode(parent, entry);
       } else if ((!Objects.equals(entry, node.entry)
               && !revertedPositions.contains(entry.getPosition()))
@@ -285,6 +287,19 @@ public final class LogMonitor {
       parent = node;
     }
     return parent;
+  }
+
+  /** An id names one write only if no two leaders append commands at one index. */
+  private void requireUnusedIndex(EntryNode parent, LogEntry entry) {
+    if (!entry.hasCommands()) {
+      return;
+    }
+    LogEntry earlier = commandsByIndex.put(entry.getIndex(), entry);
+    if (earlier != null) {
+      throw new InvariantViolation(
+          Kind.INDEX_REISSUED,
+          "command %s after %s has the index of %s".formatted(entry, parent.position, earlier));
+    }
   }
 
   /** Checks that the log {@code last} may be committed through {@code index}. */

@@ -26,6 +26,8 @@ public final class ReadMonitor {
   private final LongFunction<EntryNode> committedEntries;
   private StateMachine reference = new InventoryFactory().createEmpty();
   private long appliedIndex;
+  private long lastMovedIndex;
+  private long idOffset;
   private int resetCount;
 
   ReadMonitor(Coverage coverage, LongSupplier trueClock, LongFunction<EntryNode> committedEntries) {
@@ -76,12 +78,16 @@ public final class ReadMonitor {
     appliedIndex = record.entry().getIndex();
     if (record.disposition() == AppliedEntry.Disposition.EXECUTED
         && record.entry().decodePayload() instanceof Payload.Command command) {
+      long idIndex = appliedIndex - (appliedIndex <= lastMovedIndex ? idOffset : 0);
       byte[] result =
-          reference.apply(appliedIndex, record.entry().getLogTimeMillis(), command.command());
+          reference.apply(idIndex, record.entry().getLogTimeMillis(), command.command());
       if (ResultCodec.decodeResult(result)
           .equals(new Result.Rejected(Rejection.MEMORY_BUDGET_EXCEEDED))) {
         coverage.countState(RareState.MEMORY_BUDGET_EXCEEDED);
       }
+    } else if (record.entry().decodePayload() instanceof Payload.Recovery recovery) {
+      lastMovedIndex = appliedIndex + (recovery.renumbered() ? 0 : recovery.movedCount());
+      idOffset = appliedIndex - recovery.lastKeptIndex();
     } else if (record.entry().decodePayload() instanceof Payload.MemoryBudget budget) {
       reference.setMemoryBudget(budget.stateBytes());
     } else if (record.entry().decodePayload() instanceof Payload.ClusterVersion version) {
@@ -94,6 +100,7 @@ public final class ReadMonitor {
     resetCount++;
     reference = new InventoryFactory().createEmpty();
     appliedIndex = 0;
+    lastMovedIndex = 0;
     records.forEach(this::applyEntry);
   }
 }

@@ -54,7 +54,6 @@ class CampaignTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-111", withExceptions = AssertionError.class)
   void intactReplicaDoesNotStopAsReverted() {
     assertThat(Simulation.runSeed(91_003_804).violation()).isNull();
   }

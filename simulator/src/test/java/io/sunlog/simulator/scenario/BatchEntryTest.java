@@ -125,7 +125,7 @@ class BatchEntryTest extends GrantScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void followerWhoseDivergentLogEndsInsideABatchGetsTheWholeBatch(boolean reportsItsLog) {
+  void followerWhosePaddingCoversABatchGetsTheWholeBatch(boolean reportsItsLog) {
     useShortLinks();
     startCluster();
     LogPosition inner =
@@ -154,7 +154,7 @@ class BatchEntryTest extends GrantScenario {
     cluster.runFor(ofSeconds(1));
 
     assertThat(getReporters(ProtocolEvent.LOG_TRUNCATED)).containsExactly(secondLeader);
-    assertThat(probes.isEmpty()).as("no probe is inside the batch").isEqualTo(reportsItsLog);
+    assertThat(probes.isEmpty()).as("no probe is inside the batch").isTrue();
     healAndCheckHistory();
   }
 

@@ -17,13 +17,11 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader restarts without its last commit index, and seoul-1 has a snapshot after that. */
 class MissingDigestTest extends Scenario {
-  /** Without its log, seoul-1 has no digest that would show that the leader was not reverted. */
+  /** Without its log, only the snapshot of seoul-1 shows that the leader was not reverted. */
   @Test
-  @ExpectedToFail(value = "HANG-110", withExceptions = AssertionError.class)
   void intactLeaderKeepsRunningBesideAPeerWithACorruptLog() {
     killLeaderAfterSnapshot();
     getReplica(SEOUL).corruptDisk(MissingDigestTest::corruptLogSegments);

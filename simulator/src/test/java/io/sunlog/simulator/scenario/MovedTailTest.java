@@ -14,7 +14,6 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.Recover;
-import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -37,7 +36,6 @@ class MovedTailTest extends Scenario {
   private static final String BUYER = "ada";
   private static final int REFUNDED_SEAT = SEAT + 1;
 
-  private boolean overridesMoveCommand = true;
   private long certainIndex;
   private Request purchase;
   private Call sale;
@@ -94,9 +92,8 @@ class MovedTailTest extends Scenario {
     assertThat(entries.subList(1, 1 + originalTail.size()))
         .map(MovedTailTest::describeExecution)
         .isEqualTo(originalTail.stream().map(MovedTailTest::describeExecution).toList());
-    long movedIndex = sale.getResponse().getIndex() + recovery.getIndex() - certainIndex;
     assertThat(awaitOk(submitRead(LONDON_1, SEAT)).getResponse().getSeat().getOrderId())
-        .isEqualTo("o" + movedIndex);
+        .isEqualTo("o" + sale.getResponse().getIndex());
     assertThat(readSeat(LONDON_1, REFUNDED_SEAT)).isEqualTo(SEAT_STATE_FREE);
     healAndCheckHistory();
   }
@@ -144,27 +141,7 @@ class MovedTailTest extends Scenario {
     healAndCheckHistory();
   }
 
-  /** With its former id, the purchase would find no hold, and the refund no order. */
-  @Test
-  void recoveryIsRefusedUntilTheStateMachineOverridesMoveCommand() {
-    overridesMoveCommand = false;
-
-    int electionCount = getEvents(ProtocolEvent.ELECTION_STARTED).size();
-    Call request = cluster.submitRequest(LONDON_1, new Recover(true));
-    cluster.awaitCondition(
-        "an answer or an election",
-        () -> request.isDone() || getEvents(ProtocolEvent.ELECTION_STARTED).size() > electionCount);
-    assertThat(getEvents(ProtocolEvent.ELECTION_STARTED)).hasSize(electionCount);
-    assertRefused(request, "must override moveCommand");
-
-    overridesMoveCommand = true;
-    getReplica(TOKYO_2).restartProcess();
-    cluster.runFor(ofSeconds(5));
-    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
-    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
-    assertThat(readSeat(LONDON_1, REFUNDED_SEAT)).isEqualTo(SEAT_STATE_FREE);
-  }
-
+  /** The inventory without its {@code moveCommand}, which only an earlier release's tail needs. */
   private StateMachineFactory createFactory() {
     return wrapTarget(StateMachineFactory.class, new InventoryFactory());
   }
@@ -172,7 +149,7 @@ class MovedTailTest extends Scenario {
   private <T> T wrapTarget(Class<T> type, T target) {
     InvocationHandler handler =
         (proxy, method, arguments) -> {
-          if (method.getName().equals("moveCommand") && !overridesMoveCommand) {
+          if (method.getName().equals("moveCommand")) {
             return InvocationHandler.invokeDefault(proxy, method, arguments);
           }
           Object result = method.invoke(target, arguments);

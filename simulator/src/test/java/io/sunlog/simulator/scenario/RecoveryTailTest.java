@@ -40,8 +40,8 @@ class RecoveryTailTest extends Scenario {
     cluster.runFor(ofSeconds(6));
     Request lostOrder = createOrder(SEAT);
     Call lostSale = awaitOk(cluster.submitRequest(LONDON_1, lostOrder));
-    long lostIndex = lostSale.getResponse().getIndex();
-    assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isGreaterThan(lostIndex);
+    assertThat(lostSale.getResponse().getIndex())
+        .isGreaterThan(cluster.getStatus(TOKYO_1).lastIndex());
     cluster.acceptRecoveryLoss();
     replaceDisks(getReplicasExcept(TOKYO_1, TOKYO_2));
 

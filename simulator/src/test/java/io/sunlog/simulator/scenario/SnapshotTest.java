@@ -205,8 +205,8 @@ class SnapshotTest extends Scenario {
   }
 
   /**
-   * Leaves tokyo-1 isolated, with uncommitted orders for {@link #SEAT} that extend beyond the new
-   * leader's snapshot. Returns an order for another seat that the new leader has executed.
+   * Leaves tokyo-1 isolated, with uncommitted orders for {@link #SEAT} at indexes that the new
+   * leader's snapshot covers. Returns an order for another seat that the new leader has executed.
    */
   private Request divergeOldLeader() {
     startCluster();
@@ -221,7 +221,7 @@ class SnapshotTest extends Scenario {
     awaitSnapshots(leader, 3);
     stopLoad();
     assertThat(cluster.getStatus(leader).snapshotIndex())
-        .isLessThan(cluster.getStatus(TOKYO_1).lastIndex());
+        .isGreaterThan(cluster.getStatus(TOKYO_1).lastIndex());
     return order;
   }
 

@@ -133,7 +133,7 @@ class UncommittedTailTest extends Scenario {
     cluster.runFor(ofMillis(500));
     network.releaseAllRules();
     cluster.runFor(ofSeconds(6));
-    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex()).isEqualTo(rejected.index());
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex()).isGreaterThan(rejected.index());
     assertThat(
             cluster
                 .awaitCall(cluster.submitRequest(LONDON_1, rejected.order()))
@@ -147,7 +147,7 @@ class UncommittedTailTest extends Scenario {
   private PendingSale killSurvivorDuringSale() throws IOException {
     startCluster();
     replicateOnlyTo(TOKYO_2);
-    // A later leader's first entry takes the index of this record.
+    // A later leader's first entry takes the index of this record, and padding that of the order.
     submitWrite(TOKYO_1, InventoryRequests.appendRecord(1));
     Request order = session.assignSequence(InventoryRequests.createOrder(EVENT_ID, "ada", SEAT));
     Call call = cluster.submitRequest(TOKYO_1, order);

@@ -108,8 +108,8 @@ public final class DisasterRecovery {
     return createCompletion(
         certainIndex,
         ("The cluster has recovered in term %d. The entries through index %d keep their indexes."
-                + " Any later ones of the surviving log follow the recovery entry at index %d, with"
-                + " new ids. Client ids and data directories from before the recovery are refused.")
+                + " Any later ones of the surviving log follow the recovery entry at index %d."
+                + " Client ids and data directories from before the recovery are refused.")
             .formatted(epochTerm, certainIndex, skipped.getLast().last() + 1));
   }
 
@@ -195,10 +195,15 @@ public final class DisasterRecovery {
     return certainIndex == lastIndex
         ? text
         : text
-            + (" The entries %d to %d are uncertain: a lost leader may have acknowledged other"
-                    + " writes at those indexes. They move to new indexes, so their holds and"
-                    + " orders get new ids, and some may never have been acknowledged.")
-                .formatted(certainIndex + 1, lastIndex);
+            + (" The entries %d to %d are uncertain: a lost leader may have committed other"
+                    + " entries at those indexes. They move to new indexes, and some may never have"
+                    + " been acknowledged. Their holds and orders %s.")
+                .formatted(
+                    certainIndex + 1,
+                    lastIndex,
+                    takeover.needsNewIds()
+                        ? "get new ids, because an earlier release wrote them"
+                        : "keep their ids");
   }
 
   private static Outcome createCompletion(long certainIndex, String text) {

@@ -41,6 +41,7 @@ final class Leadership {
   private final AppendedBatches appendedBatches;
   private final BatchSlicer slicer = new BatchSlicer();
   private final ExecutionWindow executionWindow;
+  private final IndexWindow indexWindow;
   private final LeaderHealth health;
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
@@ -85,7 +86,14 @@ final class Leadership {
             firstEntry instanceof Payload.RejoinAll
                 ? context.startStopwatch()
                 : context.createStopwatch());
+    indexWindow = new IndexWindow(context, log, applier.getState(), replicator.getTerm());
+    boolean startsTerm = log.getLastPosition().term() < replicator.getTerm();
     lastScheduledIndex = log.appendNew(replicator.getTerm(), firstEntry);
+    // No command precedes a bootstrap's leader, or a recovery's in its index range.
+    if (startsTerm && !(firstEntry instanceof Payload.RejoinAll)) {
+      lastScheduledIndex = indexWindow.appendPadding();
+      replicator.setMinCommitIndex(lastScheduledIndex);
+    }
     lastBudgetIndex = lastScheduledIndex;
     lastRetentionEntryIndex = lastScheduledIndex;
     maxRetentionIndex = lastScheduledIndex;
@@ -104,6 +112,10 @@ final class Leadership {
 
   Grantor getGrantor() {
     return grantor;
+  }
+
+  IndexWindow getIndexWindow() {
+    return indexWindow;
   }
 
   LeaderHealth getHealth() {

@@ -28,6 +28,7 @@ public final class ProposalQueue {
   private final ReplicaContext.Stopwatch sinceReorder;
   private final ArrayDeque<QueuedProposal> proposals = new ArrayDeque<>();
   private long sizeBytes;
+  private long commandCount;
   private long removedArrivalNanos;
 
   ProposalQueue(ReplicaContext context) {
@@ -39,7 +40,7 @@ public final class ProposalQueue {
   public void addProposal(Proposal proposal) {
     if (sizeBytes < context.getLimits().maxBacklogBytes() && proposal.hopCount() <= MAX_HOP_COUNT) {
       proposals.addLast(new QueuedProposal(proposal, context.getNowNanos()));
-      sizeBytes += Proposal.getSizeBytes(proposal.batch());
+      updateTotals(proposal, 1);
     }
   }
 
@@ -63,17 +64,14 @@ public final class ProposalQueue {
   private void evictProposals(long targetBytes) {
     List<QueuedProposal> distinct = ProposalOrder.removeCopies(proposals);
     BitSet newest = ProposalOrder.findNewestOfEachClient(distinct);
-    proposals.clear();
-    sizeBytes =
-        distinct.stream()
-            .mapToLong(queued -> Proposal.getSizeBytes(queued.proposal().batch()))
-            .sum();
+    removeAll();
+    distinct.forEach(queued -> updateTotals(queued.proposal(), 1));
     for (int index = 0; index < distinct.size(); index++) {
       QueuedProposal queued = distinct.get(index);
       if (sizeBytes < targetBytes || newest.get(index)) {
         proposals.addLast(queued);
       } else {
-        sizeBytes -= Proposal.getSizeBytes(queued.proposal().batch());
+        updateTotals(queued.proposal(), -1);
       }
     }
     while (sizeBytes >= targetBytes) {
@@ -99,17 +97,37 @@ public final class ProposalQueue {
     return proposals.isEmpty();
   }
 
+  long getCommandCount() {
+    return commandCount;
+  }
+
+  int getFirstCommandCount() {
+    return proposals.getFirst().proposal().batch().getCommandCount();
+  }
+
+  /** {@code sign} is 1 for an added proposal, and -1 for a removed one. */
+  private void updateTotals(Proposal proposal, long sign) {
+    sizeBytes += sign * Proposal.getSizeBytes(proposal.batch());
+    commandCount += sign * proposal.batch().getCommandCount();
+  }
+
+  private void removeAll() {
+    proposals.clear();
+    sizeBytes = 0;
+    commandCount = 0;
+  }
+
   Proposal removeFirst() {
     removedArrivalNanos = proposals.getFirst().arrivalNanos();
     Proposal proposal = proposals.removeFirst().proposal();
-    sizeBytes -= Proposal.getSizeBytes(proposal.batch());
+    updateTotals(proposal, -1);
     return proposal;
   }
 
   /** Puts back the last result of {@link #removeFirst}, or a part of it. */
   void restoreFirst(Proposal proposal) {
     proposals.addFirst(new QueuedProposal(proposal, removedArrivalNanos));
-    sizeBytes += Proposal.getSizeBytes(proposal.batch());
+    updateTotals(proposal, 1);
   }
 
   /**
@@ -125,12 +143,11 @@ public final class ProposalQueue {
     }
     List<QueuedProposal> current = ProposalOrder.removeCopies(proposals);
     current.removeIf(queued -> nowNanos - queued.arrivalNanos() >= Timeouts.REQUEST_TIMEOUT_NANOS);
-    proposals.clear();
-    sizeBytes = 0;
+    removeAll();
     for (QueuedProposal queued : ProposalOrder.sortByBacklog(current)) {
       if (sizeBytes < context.getLimits().maxBacklogBytes() / 2) {
         proposals.addLast(queued);
-        sizeBytes += Proposal.getSizeBytes(queued.proposal().batch());
+        updateTotals(queued.proposal(), 1);
       }
     }
   }

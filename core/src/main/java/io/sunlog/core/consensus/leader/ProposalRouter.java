@@ -75,9 +75,13 @@ final class ProposalRouter {
     if (leadership.hasSlowCommands()) {
       incoming.reorderIfDelayed();
     }
-    while (!incoming.isEmpty() && leadership.acceptsCommands()) {
+    IndexWindow window = leadership.getIndexWindow();
+    while (!incoming.isEmpty()
+        && leadership.acceptsCommands()
+        && window.admitsCommands(incoming.getFirstCommandCount())) {
       appendOrRoute(incoming.removeFirst(), leadership);
     }
+    window.resizeForDemand(incoming.getCommandCount());
     if (!incoming.isEmpty()) {
       leadership.requestFlushAfterExecution();
     }

@@ -39,6 +39,7 @@ public final class Replicator {
   private final long term;
   private final TermConfirmer termConfirmer;
   private final long takeoverIndex;
+  private long minCommitIndex;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final long[] votingIndexes;
   private final BootIdConflicts bootIdConflicts;
@@ -83,6 +84,11 @@ public final class Replicator {
 
   public CommitWitnesses getWitnesses() {
     return recovery.getWitnesses();
+  }
+
+  /** Commits nothing until the entries through {@code index} can be committed together. */
+  public void setMinCommitIndex(long index) {
+    minCommitIndex = index;
   }
 
   public long getTakeoverIndex() {
@@ -261,7 +267,7 @@ public final class Replicator {
     }
     long index =
         Math.min(findUndisputedIndex(log.getQuorums().replicationQuorum()), handoffIndex - 1);
-    if (index > log.getCommitIndex() && log.getTerm(index) == term) {
+    if (index > log.getCommitIndex() && index >= minCommitIndex && log.getTerm(index) == term) {
       log.commitThrough(index);
     }
     if (isEstablished()) {

@@ -12,6 +12,7 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.WallClockOffset;
+import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.model.support.Limits;
@@ -41,9 +42,15 @@ public final class AppliedState {
   private IndexSet lostIndexes = IndexSet.EMPTY;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
   private long retentionIndex = 1;
+  private int indexWindowSize = Payload.WindowSize.MIN_SIZE;
   private long index;
   private long term;
   private long logTimeMillis;
+
+  /** The entry at {@link #index}, unless this state was loaded there. */
+  private @Nullable LogEntry lastEntry;
+
+  private @Nullable EntryDigest loadedDigest;
   private QuorumConfiguration quorums;
   private Payload.ClusterVersion clusterVersion = Payload.ClusterVersion.NONE;
 
@@ -90,6 +97,18 @@ public final class AppliedState {
     return retentionIndex;
   }
 
+  /** Returns the size that the last {@link Payload.WindowSize} entry has set. */
+  public int getIndexWindowSize() {
+    return indexWindowSize;
+  }
+
+  /** Returns null for the state of a restore, or of an earlier release's snapshot. */
+  public @Nullable EntryDigest findLastEntryDigest() {
+    return lastEntry == null
+        ? loadedDigest
+        : EntryDigest.computeDigest(lastEntry.getPosition(), lastEntry);
+  }
+
   public ExecutionState getExecutionState() {
     return executionState;
   }
@@ -106,6 +125,7 @@ public final class AppliedState {
         "log time %d follows %d",
         entry.getLogTimeMillis(),
         logTimeMillis);
+    lastEntry = entry;
     index = entry.getLastIndex();
     term = entry.getTerm();
     logTimeMillis = entry.getLogTimeMillis();
@@ -126,10 +146,12 @@ public final class AppliedState {
       }
       case Payload.Retention(long firstIndex) ->
           retentionIndex = Math.max(retentionIndex, firstIndex);
+      case Payload.WindowSize(int size) -> indexWindowSize = size;
       case Payload.Recovery _ ->
           lostIndexes = LostIndexes.addRange(lostIndexes, entry.getPreviousIndex() + 1, index - 1);
       case Payload.Command _,
           Payload.NoOp _,
+          Payload.Padding _,
           Payload.InitialSettings _,
           Payload.OperatorChange _,
           Payload.PolicyChange _,
@@ -151,7 +173,14 @@ public final class AppliedState {
 
   /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
   public Snapshot createSnapshot(ExecutionState.Capture capture) {
-    return assembleSnapshot(clusterVersion, retentionIndex, getPrefix(), capture, lostIndexes);
+    return assembleSnapshot(
+        clusterVersion,
+        retentionIndex,
+        indexWindowSize,
+        getPrefix(),
+        findLastEntryDigest(),
+        capture,
+        lostIndexes);
   }
 
   /**
@@ -178,7 +207,9 @@ public final class AppliedState {
     return assembleSnapshot(
         new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
         /* retentionIndex= */ 1,
+        Payload.WindowSize.MIN_SIZE,
         prefix,
+        /* lastEntryDigest= */ null,
         capture,
         LostIndexes.addRange(image.lostIndexes(), backupIndex + 1, image.index()));
   }
@@ -186,12 +217,21 @@ public final class AppliedState {
   private static Snapshot assembleSnapshot(
       Payload.ClusterVersion clusterVersion,
       long retentionIndex,
+      int indexWindowSize,
       LogPrefix prefix,
+      @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
       IndexSet lostIndexes) {
     List<Snapshot> snapshots =
         List.of(
-            captureProtocolState(clusterVersion, retentionIndex, prefix, capture, lostIndexes),
+            captureProtocolState(
+                clusterVersion,
+                retentionIndex,
+                indexWindowSize,
+                prefix,
+                lastEntryDigest,
+                capture,
+                lostIndexes),
             capture.sessions(),
             capture.stateMachine());
     return Snapshot.concatenateParts(
@@ -201,7 +241,9 @@ public final class AppliedState {
   private static Snapshot captureProtocolState(
       Payload.ClusterVersion clusterVersion,
       long retentionIndex,
+      int indexWindowSize,
       LogPrefix prefix,
+      @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
       IndexSet lostIndexes) {
     OperatorState operatorState = capture.operatorState();
@@ -212,6 +254,7 @@ public final class AppliedState {
       output.writeInt(clusterVersion.protocol());
       output.writeInt(clusterVersion.stateMachine());
       output.writeLong(retentionIndex);
+      output.writeInt(indexWindowSize);
       output.writeLong(prefix.position().term());
       output.writeLong(prefix.position().index());
       output.writeLong(prefix.logTimeMillis());
@@ -227,6 +270,10 @@ public final class AppliedState {
       }
       output.writeLong(wallClockOffsetMillis);
       LostIndexes.writeIndexes(lostIndexes, output);
+      output.writeBoolean(lastEntryDigest != null);
+      if (lastEntryDigest != null) {
+        output.writeLong(lastEntryDigest.digest());
+      }
     };
   }
 
@@ -243,6 +290,7 @@ public final class AppliedState {
           "the snapshot's content has format version " + version + ", not 1 to " + FORMAT_VERSION);
     }
     long retentionIndex = version >= 4 ? readRetentionIndex(input) : 1;
+    int indexWindowSize = version >= 4 ? readWindowSize(input) : Payload.WindowSize.MIN_SIZE;
     LogPosition position = new LogPosition(input.readLong(), input.readLong());
     LogPrefix prefix =
         new LogPrefix(
@@ -264,6 +312,8 @@ public final class AppliedState {
       operatorState = operatorState.observeEntries(LegacyOperatorState.readAnnouncements(input));
     }
     IndexSet lostIndexes = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
+    EntryDigest lastEntryDigest =
+        version >= 4 && input.readBoolean() ? new EntryDigest(position, input.readLong()) : null;
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
@@ -275,8 +325,10 @@ public final class AppliedState {
     state.wallClockOffset = wallClockOffset;
     state.clusterVersion = clusterVersion;
     state.retentionIndex = retentionIndex;
+    state.indexWindowSize = indexWindowSize;
     state.executionState.enableVersion(clusterVersion);
     state.lostIndexes = lostIndexes;
+    state.loadedDigest = lastEntryDigest;
     return state;
   }
 
@@ -295,6 +347,15 @@ public final class AppliedState {
       throw new IOException("the snapshot's retention index must be at least 1, not " + index);
     }
     return index;
+  }
+
+  private static int readWindowSize(DataInputStream input) throws IOException {
+    try {
+      return new Payload.WindowSize(input.readInt()).size();
+    } catch (IllegalArgumentException malformed) {
+      throw new IOException(
+          "the snapshot's index window is malformed: " + malformed.getMessage(), malformed);
+    }
   }
 
   private static IndexSet readIndexes(DataInputStream input) throws IOException {

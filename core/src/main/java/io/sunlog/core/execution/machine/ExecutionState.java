@@ -70,6 +70,9 @@ public final class ExecutionState {
    */
   private long movedOffset;
 
+  /** Whether the state machine sees the new indexes of the moved entries, and so issues new ids. */
+  private boolean renumbered;
+
   /** The last entry of the latest recovery, after which all earlier client ids are expired. */
   private long lastMovedIndex;
 
@@ -239,7 +242,8 @@ public final class ExecutionState {
   private void applyProtocolEntry(LogEntry entry) {
     byte[] result = NO_RESULT;
     switch (entry.decodePayload()) {
-      case Payload.Recovery(long lastKeptIndex, long movedCount) -> {
+      case Payload.Recovery(long lastKeptIndex, long movedCount, boolean newIds) -> {
+        renumbered = newIds;
         movedOffset = entry.getIndex() - lastKeptIndex;
         lastMovedIndex = entry.getIndex() + movedCount;
       }
@@ -248,7 +252,9 @@ public final class ExecutionState {
       case Payload.OperatorChange change -> result = applyChange(entry, change);
       case Payload other -> operatorState = operatorState.observeEntry(other);
     }
-    feedRecord.addResult(AppliedEntry.Disposition.PROTOCOL, result);
+    for (int ordinal = 0; ordinal < entry.getIndexCount(); ordinal++) {
+      feedRecord.addResult(AppliedEntry.Disposition.PROTOCOL, result);
+    }
   }
 
   /** Returns the encoded {@link ChangeResult}. */
@@ -290,17 +296,18 @@ public final class ExecutionState {
   private SessionTable.Execution applyCommand(
       long index, long logTimeMillis, Payload.Command payload) {
     byte[] command = payload.command();
+    long idIndex = renumbered ? index : index - movedOffset;
     if (!(payload instanceof Payload.ClientCommand client)) {
       return new SessionTable.Execution(
           AppliedEntry.Disposition.EXECUTED,
           index,
-          stateMachine.apply(index, logTimeMillis, command));
+          stateMachine.apply(idIndex, logTimeMillis, command));
     }
     SessionTable.Execution execution =
         sessions.applyCommand(
             index - movedOffset,
             client,
-            new FirstExecution(stateMachine, index, logTimeMillis, command));
+            new FirstExecution(stateMachine, idIndex, logTimeMillis, command));
     if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
       return execution;
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * and disk.
  *
  * <p>An entry holds either a {@link CommandBatch}, with one index for each command, or one {@link
- * Payload}. A command as a payload occurs only in data directory version 1, and as a result of
- * {@link #expandCommands}.
+ * Payload}, which has one index unless it is {@link Payload.Padding}. A command as a payload occurs
+ * only in data directory version 1, and as a result of {@link #expandCommands}.
  *
  * <p>The layout is big-endian: first index, term and log time in 8 bytes each, an optional wall
  * time, an optional intent, a kind byte, and the payload. A wall time is a marker byte and 8 bytes.
@@ -66,7 +67,7 @@ public final class LogEntry {
         allocateEntry(index, term, logTimeMillis, intent, PayloadCodec.getEncodedSize(payload));
     PayloadCodec.encodePayload(
         payload, ByteBuffer.wrap(encoded).position(getPayloadOffset(encoded)));
-    return new LogEntry(encoded, 1);
+    return new LogEntry(encoded, payload instanceof Payload.Padding(int count) ? count : 1);
   }
 
   /** Creates an entry for a batch that was registered as {@code intent}, if that is not null. */
@@ -100,6 +101,10 @@ public final class LogEntry {
     int offset = getPayloadOffset(encoded);
     if (encoded[offset] == PayloadCodec.COMMAND_BATCH) {
       return new LogEntry(encoded, CommandBatch.wrap(encoded, offset + 1).getCommandCount());
+    }
+    if (encoded[offset] == PayloadCodec.PADDING) {
+      return new LogEntry(
+          encoded, ((Payload.Padding) PayloadCodec.decodePayload(encoded, offset)).indexCount());
     }
     PayloadCodec.validatePayload(encoded, offset);
     return new LogEntry(encoded, 1);
@@ -224,6 +229,15 @@ public final class LogEntry {
    * As {@link #expandCommands()}, for the indexes from {@code fromIndex} to {@code throughIndex}.
    */
   public List<LogEntry> expandCommands(long fromIndex, long throughIndex) {
+    if (getKind() == PayloadCodec.PADDING) {
+      LogEntry single =
+          create(getFirstIndex(), getTerm(), getLogTimeMillis(), new Payload.Padding(1))
+              .withWallTime(getWallTimeMillis());
+      return LongStream.rangeClosed(
+              Math.max(fromIndex, getFirstIndex()), Math.min(throughIndex, getLastIndex()))
+          .mapToObj(index -> single.withPosition(index, getTerm()))
+          .toList();
+    }
     if (!isBatch()) {
       return getIndex() >= fromIndex && getIndex() <= throughIndex ? List.of(this) : List.of();
     }

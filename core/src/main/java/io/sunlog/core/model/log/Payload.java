@@ -30,6 +30,36 @@ public sealed interface Payload {
   /** The first entry of {@code leader} after an election or a handoff. */
   record NoOp(int leader) implements Payload {}
 
+  /** Fills {@code indexCount} indexes, at which an earlier leader may have appended commands. */
+  record Padding(int indexCount) implements Payload {
+    public static final int MAX_INDEX_COUNT = CommandBatch.MAX_COMMAND_COUNT;
+
+    public Padding {
+      if (indexCount < 1 || indexCount > MAX_INDEX_COUNT) {
+        throw new IllegalArgumentException(
+            "indexCount must be from 1 to %d, not %d".formatted(MAX_INDEX_COUNT, indexCount));
+      }
+    }
+  }
+
+  /**
+   * Sets how many indexes after its commit index a leader may use for commands. A decrease is in
+   * force at once, and an increase once it is committed.
+   */
+  record WindowSize(int size) implements Payload {
+    /** The size in a log that has no such entry. */
+    public static final int MIN_SIZE = 256;
+
+    public static final int MAX_SIZE = 1 << 17;
+
+    public WindowSize {
+      if (size < MIN_SIZE || size > MAX_SIZE) {
+        throw new IllegalArgumentException(
+            "size must be from %d to %d, not %d".formatted(MIN_SIZE, MAX_SIZE, size));
+      }
+    }
+  }
+
   /** New quorum sizes, in force as soon as the entry is in a log. */
   record Configuration(QuorumConfiguration quorums) implements Payload {}
 
@@ -113,12 +143,18 @@ public sealed interface Payload {
    * {@code lastKeptIndex} and its own. It is in the change feed, and never in the replicated log.
    *
    * @param movedCount how many of the following entries had the indexes after {@code lastKeptIndex}
+   * @param renumbered whether those entries get new ids, as an earlier release wrote some of their
+   *     commands. Otherwise the state machine executes them with their former indexes
    */
-  record Recovery(long lastKeptIndex, long movedCount) implements Payload {
+  record Recovery(long lastKeptIndex, long movedCount, boolean renumbered) implements Payload {
     public Recovery {
       if (movedCount < 0) {
         throw new IllegalArgumentException("movedCount must not be negative, but is " + movedCount);
       }
+    }
+
+    public Recovery(long lastKeptIndex, long movedCount) {
+      this(lastKeptIndex, movedCount, false);
     }
 
     public boolean isMoved(long formerIndex) {

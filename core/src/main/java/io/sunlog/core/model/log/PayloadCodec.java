@@ -28,6 +28,8 @@ final class PayloadCodec {
   private static final byte OPERATOR_CHANGE = 31;
   static final byte RECOVERY = 13;
   private static final byte RETENTION = 40;
+  static final byte PADDING = 60;
+  private static final byte WINDOW_SIZE = 61;
 
   /** Precedes a {@link CommandBatch}, which is not a payload. */
   static final byte COMMAND_BATCH = 14;
@@ -42,6 +44,7 @@ final class PayloadCodec {
           case Payload.ClientCommand client -> CLIENT_HEADER_BYTES + client.command().length;
           case Payload.ScheduledCommand scheduled -> scheduled.command().length;
           case Payload.NoOp _ -> 1;
+          case Payload.Padding _, Payload.WindowSize _ -> Integer.BYTES;
           case Payload.Retention _ -> Long.BYTES;
           case Payload.MemoryBudget _ -> 1 + 2 * Long.BYTES;
           case Payload.ClusterVersion _ -> 2 * Integer.BYTES;
@@ -52,7 +55,8 @@ final class PayloadCodec {
               OperatorCodec.encodeSettings(initial.values()).length;
           case Payload.OperatorChange change -> OperatorCodec.encodeChange(change).length;
           case Payload.PolicyChange _, Payload.OperatorAction _ -> throw createLegacyError(payload);
-          case Payload.Recovery recovery -> (recovery.movedCount() == 0 ? 1 : 2) * Long.BYTES;
+          case Payload.Recovery recovery ->
+              Long.BYTES + (recovery.movedCount() == 0 ? 0 : Long.BYTES + 1);
           case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
@@ -74,6 +78,8 @@ final class PayloadCodec {
               .put(client.command());
       case Payload.ScheduledCommand(byte[] command) -> output.put(SCHEDULED_COMMAND).put(command);
       case Payload.NoOp(int leader) -> output.put(NO_OP).put((byte) leader);
+      case Payload.Padding(int indexCount) -> output.put(PADDING).putInt(indexCount);
+      case Payload.WindowSize(int size) -> output.put(WINDOW_SIZE).putInt(size);
       case Payload.Configuration(QuorumConfiguration quorums) ->
           output
               .put(CONFIGURATION)
@@ -92,10 +98,10 @@ final class PayloadCodec {
       case Payload.OperatorChange change ->
           output.put(OPERATOR_CHANGE).put(OperatorCodec.encodeChange(change));
       case Payload.PolicyChange _, Payload.OperatorAction _ -> throw createLegacyError(payload);
-      case Payload.Recovery(long lastKeptIndex, long movedCount) -> {
+      case Payload.Recovery(long lastKeptIndex, long movedCount, boolean renumbered) -> {
         output.put(RECOVERY).putLong(lastKeptIndex);
         if (movedCount != 0) {
-          output.putLong(movedCount);
+          output.putLong(movedCount).put((byte) (renumbered ? 1 : 0));
         }
       }
       case Payload.GrantScopes(int holder, long bootId, long[] scopes) -> {
@@ -144,6 +150,8 @@ final class PayloadCodec {
               readRemainingBytes(input));
       case SCHEDULED_COMMAND -> new Payload.ScheduledCommand(readRemainingBytes(input));
       case NO_OP -> new Payload.NoOp(input.get());
+      case PADDING -> new Payload.Padding(input.getInt());
+      case WINDOW_SIZE -> new Payload.WindowSize(input.getInt());
       case CONFIGURATION ->
           new Payload.Configuration(new QuorumConfiguration(input.get(), input.get()));
       case HANDOFF -> new Payload.Handoff(input.get(), input.getLong());
@@ -152,8 +160,12 @@ final class PayloadCodec {
       case INITIAL_SETTINGS ->
           new Payload.InitialSettings(OperatorCodec.decodeSettings(readRemainingBytes(input)));
       case OPERATOR_CHANGE -> OperatorCodec.decodeChange(readRemainingBytes(input));
-      case RECOVERY ->
-          new Payload.Recovery(input.getLong(), input.hasRemaining() ? input.getLong() : 0);
+      case RECOVERY -> {
+        long lastKeptIndex = input.getLong();
+        yield input.hasRemaining()
+            ? new Payload.Recovery(lastKeptIndex, input.getLong(), input.get() != 0)
+            : new Payload.Recovery(lastKeptIndex, 0);
+      }
       case GRANT_SCOPES ->
           new Payload.GrantScopes(
               input.get(),

@@ -1,0 +1,119 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.model.log.Payload.WindowSize.MIN_SIZE;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** No two leaders append commands at one index. The log monitor checks that in every run. */
+class IndexWindowTest extends Scenario {
+  private static final int GROWN_SIZE = 8192;
+
+  @Test
+  void successorSkipsEveryIndexThatACutOffLeaderHasUsed() {
+    startCluster();
+    long commitIndex = cluster.getStatus(TOKYO_1).commitIndex();
+    dropAppendsOf(TOKYO_1);
+
+    submitRecordsSingly(TOKYO_1, 2 * MIN_SIZE);
+
+    assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isEqualTo(commitIndex + MIN_SIZE);
+    assertThat(sellAfterKilling(TOKYO_1)).isGreaterThan(commitIndex + MIN_SIZE);
+  }
+
+  @Test
+  void directSuccessorAppendsWritesBeforeItsFirstCommit() {
+    startCluster();
+    long commitIndex = cluster.getStatus(TOKYO_1).commitIndex();
+    dropAppendsOf(TOKYO_2);
+    getReplica(TOKYO_1).killProcess();
+    assertThat(cluster.awaitEvent(ProtocolEvent.ELECTION_WON).replica()).isEqualTo(TOKYO_2);
+
+    submitRecordsSingly(TOKYO_2, 2 * MIN_SIZE);
+
+    long lastIndex = cluster.getStatus(TOKYO_2).lastIndex();
+    assertThat(cluster.getStatus(TOKYO_2).commitIndex()).isEqualTo(commitIndex);
+    assertThat(lastIndex).isEqualTo(commitIndex + 1 + 2 * MIN_SIZE);
+    assertThat(sellAfterKilling(TOKYO_2)).isGreaterThan(lastIndex);
+  }
+
+  @Test
+  void windowGrowsForABurstAndShrinksWhenIdle() {
+    startCluster();
+
+    submitRecords(TOKYO_1, 4 * MIN_SIZE).forEach(this::awaitOk);
+    assertThat(listLoggedSizes()).containsExactly(GROWN_SIZE);
+
+    cluster.runFor(ofSeconds(125));
+    assertThat(listLoggedSizes()).containsExactly(GROWN_SIZE, MIN_SIZE);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void grownWindowIsPaddedAfterARestartFromSnapshots() {
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(4096).build());
+    startCluster();
+    submitRecords(TOKYO_1, 4 * MIN_SIZE).forEach(this::awaitOk);
+    cluster.runFor(ofSeconds(2));
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(20_000)));
+    cluster.runFor(ofSeconds(2));
+    long lastIndex = cluster.getStatus(TOKYO_1).lastIndex();
+
+    applyToReplicas(SimulatedReplica::restartProcess, getAllReplicas());
+    cluster.awaitReady();
+
+    assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
+        .isGreaterThan(lastIndex + GROWN_SIZE);
+    healAndCheckHistory();
+  }
+
+  private void dropAppendsOf(int leader) {
+    network.dropMessages(
+        hasType(Message.Append.class)
+            .or(hasType(Message.RelayedAppend.class))
+            .or(hasType(Message.LogChunk.class))
+            .or(hasType(Message.LogTailChunk.class))
+            .and(isFrom(leader)));
+  }
+
+  private long sellAfterKilling(int leader) {
+    getReplica(leader).killProcess();
+    cluster.runFor(ofSeconds(6));
+    return sellSeat(LONDON_1, SEAT).getResponse().getIndex();
+  }
+
+  private List<Call> submitRecords(int gateway, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(_ -> submitWrite(gateway, InventoryRequests.appendRecord(1)))
+        .toList();
+  }
+
+  /** Batches of one command fill the window exactly. */
+  private void submitRecordsSingly(int gateway, int count) {
+    for (int ordinal = 0; ordinal < count; ordinal++) {
+      submitRecords(gateway, 1);
+      cluster.runFor(ofNanos(400_000));
+    }
+  }
+
+  private List<Integer> listLoggedSizes() {
+    return cluster.getAppliedEntries().stream()
+        .map(record -> record.entry().decodePayload())
+        .filter(Payload.WindowSize.class::isInstance)
+        .map(payload -> ((Payload.WindowSize) payload).size())
+        .toList();
+  }
+}
