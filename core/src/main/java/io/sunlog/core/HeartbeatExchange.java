@@ -44,7 +44,9 @@ record HeartbeatExchange(
     }
   }
 
-  /** Announces an epoch, a takeover, a suspicion or a fast ballot without waiting for the interval. */
+  /**
+   * Announces an epoch, a takeover, a suspicion or a fast ballot without waiting for the interval.
+   */
   void announceElectionChange() {
     Message.Heartbeat lastHeartbeat = reporter.latest().getHeartbeat();
     if (lastHeartbeat != null

@@ -203,7 +203,9 @@ public final class RevertDetector implements LogListener {
   public void handleCheck(int sender, long senderBootId, Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();
     PeerStart start = peers[sender].startsByBootId.get(senderBootId);
-    boolean contradicted = recovery.getEpochGuard().admitsMessage(sender, check) && evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
+    boolean contradicted =
+        recovery.getEpochGuard().admitsMessage(sender, check)
+            && evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
     // An unknown start may be fenced, so its entries only withhold the reply until its heartbeat.
     if (hasForgotten(evidence, start) || (start != null && contradicted)) {
       recovery.stopAsReverted(

@@ -87,7 +87,8 @@ class StalledDiskReadinessTest {
         new Message.Heartbeat(
             Epoch.createRoot(1, 1),
             1,
-            0, 0,
+            0,
+            0,
             VoterState.VOTER,
             DurableWatermark.NONE,
             LogPosition.ORIGIN,

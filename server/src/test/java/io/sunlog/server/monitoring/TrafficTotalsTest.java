@@ -61,7 +61,8 @@ class TrafficTotalsTest {
     return new Message.Heartbeat(
         Epoch.createRoot(1, 1),
         1,
-        0, 0,
+        0,
+        0,
         VoterState.VOTER,
         DurableWatermark.NONE,
         LogPosition.ORIGIN,

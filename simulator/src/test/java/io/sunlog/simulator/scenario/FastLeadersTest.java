@@ -17,9 +17,25 @@ class FastLeadersTest extends Scenario {
   private static final int TTL_SECONDS = 60;
   private static final int HANDOFF_COUNT = 40;
 
-  /** The leadership alternates between tokyo-1 and a neighbour, or a distant replica. The leader's clocks gain {@code stepMillis} in every 50 ms. */
+  /**
+   * The leadership alternates between tokyo-1 and a neighbour, or a distant replica. The leader's
+   * clocks gain {@code stepMillis} in every 50 ms.
+   */
   @ParameterizedTest
-  @CsvSource({"false, 150", "true, 150", "false, 50", "true, 50", "false, 20", "true, 20", "false, 12", "true, 12", "false, 4", "true, 4", "false, 0", "true, 0"})
+  @CsvSource({
+    "false, 150",
+    "true, 150",
+    "false, 50",
+    "true, 50",
+    "false, 20",
+    "true, 20",
+    "false, 12",
+    "true, 12",
+    "false, 4",
+    "true, 4",
+    "false, 0",
+    "true, 0"
+  })
   void gainsOfSuccessiveLeadersDoNotShortenHold(boolean distant, int stepMillis) {
     int partner = distant ? LONDON_1 : TOKYO_2;
     startCluster();

@@ -20,7 +20,9 @@ public final class InheritedGain {
   /** A lower bound on the log time minus the boot clock, at every sample. */
   private long floorNanos;
 
-  /** Records the {@code logTimeMillis} of a leader's heartbeat that arrived at {@code bootNanos}. */
+  /**
+   * Records the {@code logTimeMillis} of a leader's heartbeat that arrived at {@code bootNanos}.
+   */
   public void recordSample(long logTimeMillis, long bootNanos) {
     long offsetNanos = logTimeMillis * Timeouts.MILLISECOND - bootNanos;
     long toleranceNanos = (bootNanos - sampleBootNanos) / RATE_TOLERANCE_DIVISOR;

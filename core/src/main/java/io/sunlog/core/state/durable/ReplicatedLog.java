@@ -289,8 +289,7 @@ public final class ReplicatedLog {
   /** Stops a new leader's log time for as long as its predecessors' may have gained. */
   public void discardInheritedGain() {
     anchorMillis -=
-        inheritedGain.takeGainMillis(
-            getCorrectedLogTimeMillis(), context.getNowNanos());
+        inheritedGain.takeGainMillis(getCorrectedLogTimeMillis(), context.getNowNanos());
   }
 
   /** Appends a new entry as the leader of {@code term}, and returns its index. */
