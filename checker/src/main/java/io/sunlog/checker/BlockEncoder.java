@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes records into uncompressed blocks. Not thread-safe. */
 final class BlockEncoder<T> {
@@ -17,6 +18,7 @@ final class BlockEncoder<T> {
   private final Consumer<Block> blockSink;
   private byte[] bytes = NO_BYTES;
   private CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+  private @Nullable T previousRecord;
   private int recordCount;
   private long minKey = Long.MAX_VALUE;
   private long maxKey = Long.MIN_VALUE;
@@ -27,13 +29,12 @@ final class BlockEncoder<T> {
   }
 
   void appendRecord(T record) {
-    int byteCount = codec.computeSize(record);
-    if (byteCount > output.spaceLeft()) {
+    if (codec.computeSize(record, previousRecord) > output.spaceLeft()) {
       flushBlock();
-      startBlock(new byte[Math.max(byteCount, TARGET_BLOCK_BYTES)]);
+      startBlock(new byte[Math.max(codec.computeSize(record, null), TARGET_BLOCK_BYTES)]);
     }
     try {
-      codec.encode(record, output);
+      codec.encode(record, previousRecord, output);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot encode a record in memory", e);
     }
@@ -41,6 +42,7 @@ final class BlockEncoder<T> {
     minKey = Math.min(minKey, key);
     maxKey = Math.max(maxKey, key);
     recordCount++;
+    previousRecord = record;
   }
 
   void flushBlock() {
@@ -56,6 +58,7 @@ final class BlockEncoder<T> {
     bytes = buffer;
     output = CodedOutputStream.newInstance(buffer);
     recordCount = 0;
+    previousRecord = null;
     minKey = Long.MAX_VALUE;
     maxKey = Long.MIN_VALUE;
   }

@@ -52,7 +52,7 @@ final class BlockFile {
           CodedInputStream.newInstance(Zstd.decompress(frame, header.decompressedBytes()));
       List<T> records = new ArrayList<>(header.recordCount());
       for (int i = 0; i < header.recordCount(); i++) {
-        records.add(codec.decode(input));
+        records.add(codec.decode(input, i == 0 ? null : records.getLast()));
       }
       return records;
     } catch (ZstdException | InvalidProtocolBufferException | IllegalArgumentException e) {
@@ -70,10 +70,10 @@ final class BlockFile {
       throw new HistoryFormatException(file, "is not a sunlog history file");
     }
     int version = readFully(channel, file, BlockHeader.MAGIC.length, Integer.BYTES).getInt();
-    if (version != BlockHeader.VERSION) {
+    if (version < 1 || version > BlockHeader.VERSION) {
       throw new HistoryFormatException(
           file,
-          "has format version " + version + "; this build reads version " + BlockHeader.VERSION);
+          "has format version " + version + "; this build reads versions 1 to " + BlockHeader.VERSION);
     }
   }
 

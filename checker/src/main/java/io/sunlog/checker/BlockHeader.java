@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
 record BlockHeader(
     int recordCount, int decompressedBytes, int compressedBytes, long minKey, long maxKey) {
   static final byte[] MAGIC = "sunlog-history\r\n".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int FILE_HEADER_BYTES = MAGIC.length + Integer.BYTES;
   static final int BYTES = 32;
   static final int MAX_BLOCK_BYTES = 64 << 20;

@@ -41,6 +41,11 @@ final class PendingReads {
       this.response = response;
       this.initialAnswer = initialAnswer;
     }
+
+    @SuppressWarnings("ReferenceEquality") // It saves the comparison of a large response.
+    private boolean sharesResponseWith(PendingRead other) {
+      return response == other.response && operation.request().equals(other.operation.request());
+    }
   }
 
   PendingReads(InventoryModel model) {
@@ -91,11 +96,16 @@ final class PendingReads {
     if (reads == null) {
       return;
     }
+    PendingRead evaluated = null;
     for (PendingRead read : reads) {
+      if (!read.waiting) {
+        continue;
+      }
       read.waiting =
-          read.waiting
-              && !Responses.hasSameResult(
-                  model.executeRead(read.operation.request()), read.response);
+          evaluated != null && evaluated.sharesResponseWith(read)
+              ? evaluated.waiting
+              : !Responses.hasSameResult(model.executeRead(read.operation.request()), read.response);
+      evaluated = read;
       if (read.waiting) {
         fileRead(eventId, read);
       }

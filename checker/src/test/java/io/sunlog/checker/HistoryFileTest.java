@@ -3,7 +3,9 @@ package io.sunlog.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.Response;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -55,6 +57,31 @@ final class HistoryFileTest {
   }
 
   @Test
+  void storesASharedResponseOnceInEachBlock() throws IOException {
+    Response first = Response.newBuilder().setMessage("a".repeat(50_000)).build();
+    Response second = Response.newBuilder().setMessage("b".repeat(50_000)).build();
+    List<Response> expected = new ArrayList<>();
+    try (var part = HistoryWriter.createEncodedPart(directory, "part")) {
+      for (Response response : List.of(first, second, first)) {
+        ByteString encoded = response.toByteString();
+        for (int count = 0; count < 5000; count++) {
+          part.append(new EncodedOperation(ByteString.EMPTY, encoded, count, count));
+          expected.add(response);
+        }
+      }
+    }
+
+    List<BlockFile.Block> blocks = BlockFile.listBlocks(directory.resolve("part.operations"));
+    List<Response> actual = new ArrayList<>();
+    for (BlockFile.Block block : blocks) {
+      BlockFile.readRecords(block, RecordCodec.OPERATIONS)
+          .forEach(operation -> actual.add(operation.response()));
+    }
+    assertThat(blocks).hasSizeBetween(2, 5);
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  @Test
   void refusesTruncatedAndDamagedFiles() throws IOException {
     writeHistory(new RandomHistory(2, 50, 1));
     Path file = directory.resolve("feed.log");
@@ -70,9 +97,9 @@ final class HistoryFileTest {
       Files.write(file, damaged);
       assertFormatError(directory, "feed.log is damaged");
     }
-    original[BlockHeader.FILE_HEADER_BYTES - 1] = 2;
+    original[BlockHeader.FILE_HEADER_BYTES - 1] = 3;
     Files.write(file, original);
-    assertFormatError(directory, "has format version 2");
+    assertFormatError(directory, "has format version 3");
   }
 
   @Test

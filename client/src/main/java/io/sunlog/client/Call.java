@@ -6,6 +6,7 @@ import io.sunlog.api.ClockFields;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request from its submission to its final response. Owned by the event loop. */
@@ -66,6 +67,9 @@ final class Call {
 
   /** Whether the caller no longer awaits the response. Any thread may set it. */
   volatile boolean cancelled;
+
+  /** The equal calls that get this call's response; see {@link SharedReads}. */
+  List<Call> sharingCalls = List.of();
 
   /** The link that carries the present attempt. */
   @Nullable Link link;

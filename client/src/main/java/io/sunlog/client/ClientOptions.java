@@ -22,6 +22,7 @@ public final class ClientOptions {
   private @Nullable EventLoopGroup eventLoopGroup;
   private @Nullable Credentials credentials;
   private boolean clockTokensEnabled = true;
+  private boolean readSharingEnabled = true;
 
   /** Creates the default options for the replicas at {@code endpoints}, each {@code HOST:PORT}. */
   public ClientOptions(List<String> endpoints) {
@@ -98,6 +99,19 @@ public final class ClientOptions {
 
   boolean areClockTokensEnabled() {
     return clockTokensEnabled;
+  }
+
+  /**
+   * Sets whether equal reads of a large event's summary may wait up to 4 ms to share one request.
+   * Default: true. The answers are linearizable either way.
+   */
+  public ClientOptions setReadSharingEnabled(boolean readSharingEnabled) {
+    this.readSharingEnabled = readSharingEnabled;
+    return this;
+  }
+
+  boolean isReadSharingEnabled() {
+    return readSharingEnabled;
   }
 
   @Nullable Credentials getCredentials() {

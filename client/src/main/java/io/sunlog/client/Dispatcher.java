@@ -59,6 +59,8 @@ final class Dispatcher {
   private final int maxInFlightRequests;
   private final List<Gateway> gateways;
   private final Router router;
+  private final SharedReads sharedReads;
+  private final boolean readSharingEnabled;
   private final Queue<Call> submittedCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -98,6 +100,8 @@ final class Dispatcher {
             .map(endpoint -> new Gateway(this, connectionFactory, endpoint))
             .toList();
     router = new Router(gateways);
+    sharedReads = new SharedReads(loop, this::sendCall);
+    readSharingEnabled = options.isReadSharingEnabled();
   }
 
   void startTicks() {
@@ -179,6 +183,7 @@ final class Dispatcher {
       }
       startCall(call);
     }
+    sharedReads.sendDueCalls();
     for (Link link = unflushedLinks.poll(); link != null; link = unflushedLinks.poll()) {
       link.flushRequests();
     }
@@ -204,10 +209,10 @@ final class Dispatcher {
               timeoutNanos - call.usedTimeoutNanos,
               NANOSECONDS);
     }
-    if (call.sequencer == null) {
-      sendCall(call);
-    } else {
+    if (call.sequencer != null) {
       call.sequencer.startCall(call);
+    } else if (!sharedReads.offerCall(call, recentTimeNanos)) {
+      sendCall(call);
     }
   }
 
@@ -278,7 +283,17 @@ final class Dispatcher {
     if (call.sequencer != null) {
       call.sequencer.recordCompletion(call, finalResponse);
     }
+    if (readSharingEnabled) {
+      sharedReads.recordResponse(call, response, recentTimeNanos);
+    }
     notifyCaller(call, finalResponse);
+    for (Call sharing : call.sharingCalls) {
+      if (sharing.keepsEncodings) {
+        sharing.encodedRequest = call.encodedRequest;
+        sharing.encodedResponse = call.encodedResponse;
+      }
+      completeCall(sharing, response);
+    }
   }
 
   private void notifyCaller(Call call, Response response) {

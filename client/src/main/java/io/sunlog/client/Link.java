@@ -355,10 +355,9 @@ final class Link implements Connection.Listener {
   @Override
   public void onEncodedResponse(long requestId, Response response, ByteString encoded) {
     Call call = attempts.findCall(requestId);
-    // Only these responses are sure to reach the caller unchanged.
+    // Only these responses are sure to reach the caller with the same result.
     if (call != null
         && !closed
-        && !response.hasClockMinAgeMs()
         && (response.getOutcomeValue() == Outcome.OUTCOME_OK_VALUE
             || response.getOutcomeValue() == Outcome.OUTCOME_REJECTED_VALUE)) {
       call.encodedResponse = encoded;

@@ -1,0 +1,109 @@
+package io.sunlog.client;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Sends equal reads of a large event's summary as one request. A call joins only a request that has
+ * not been sent, so the shared answer is linearizable for each. Owned by the event loop. See
+ * journal/shared-summary-reads.md.
+ */
+final class SharedReads {
+  /** A summary with fewer sections costs less than its request. */
+  private static final int MIN_SECTION_COUNT = 16;
+
+  /** The interval between equal requests. A section takes a fifth of this to receive and parse. */
+  private static final long INTERVAL_NANOS_PER_SECTION = 1000;
+
+  private static final long MAX_INTERVAL_NANOS = MICROSECONDS.toNanos(4000);
+  private static final int MAX_SERIES_COUNT = 256;
+
+  /** The calls with one request. */
+  private static final class Series {
+    long intervalNanos;
+    long lastSendNanos;
+    List<Call> unsentCalls = new ArrayList<>();
+  }
+
+  private final EventLoop loop;
+  private final Consumer<Call> sender;
+  private final Map<Request, Series> seriesByRequest = new LinkedHashMap<>(16, 0.75f, true);
+  private final Queue<Series> dueSeries = new ArrayDeque<>();
+
+  SharedReads(EventLoop loop, Consumer<Call> sender) {
+    this.loop = loop;
+    this.sender = sender;
+  }
+
+  /** Takes {@code call}, and returns true, if its request has had a large answer. */
+  boolean offerCall(Call call, long nowNanos) {
+    Series series = isSharable(call) ? seriesByRequest.get(call.request) : null;
+    if (series == null) {
+      return false;
+    }
+    series.unsentCalls.add(call);
+    if (series.unsentCalls.size() == 1) {
+      long delayNanos = series.lastSendNanos + series.intervalNanos - nowNanos;
+      if (delayNanos > 0) {
+        var unused = loop.schedule(() -> sendCalls(series), delayNanos, NANOSECONDS);
+      } else {
+        dueSeries.add(series);
+      }
+    }
+    return true;
+  }
+
+  /** Sends the calls whose interval had already ended when they were offered. */
+  void sendDueCalls() {
+    for (Series series = dueSeries.poll(); series != null; series = dueSeries.poll()) {
+      sendCalls(series);
+    }
+  }
+
+  /** Records the size of the final {@code response} of {@code call}. */
+  void recordResponse(Call call, Response response, long nowNanos) {
+    int sectionCount = response.getEvent().getSectionsCount();
+    if (sectionCount < MIN_SECTION_COUNT || !isSharable(call)) {
+      return;
+    }
+    long intervalNanos = Math.min(sectionCount * INTERVAL_NANOS_PER_SECTION, MAX_INTERVAL_NANOS);
+    Series series = seriesByRequest.get(call.request);
+    if (series == null) {
+      series = new Series();
+      series.lastSendNanos = nowNanos - intervalNanos;
+      seriesByRequest.put(call.request, series);
+      if (seriesByRequest.size() > MAX_SERIES_COUNT) {
+        // Its unsent calls remain scheduled.
+        seriesByRequest.remove(seriesByRequest.keySet().iterator().next());
+      }
+    }
+    series.intervalNanos = intervalNanos;
+  }
+
+  private static boolean isSharable(Call call) {
+    return call.request.hasGetEvent() && call.pinnedGateway == null;
+  }
+
+  private void sendCalls(Series series) {
+    List<Call> calls = series.unsentCalls;
+    series.unsentCalls = new ArrayList<>();
+    series.lastSendNanos = loop.ticker().nanoTime();
+    // The newest call has the latest timeout, so no other ends before its own.
+    Call sent = calls.remove(calls.size() - 1);
+    if (!sent.completed) {
+      sent.sharingCalls = calls;
+      sender.accept(sent);
+    }
+  }
+}
