@@ -32,7 +32,13 @@ final class TextValidator {
   }
 
   private static boolean hasUnpairedSurrogate(String text) {
-    return text.codePoints()
-        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE);
+    for (int index = 0; index < text.length(); ) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return true;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return false;
   }
 }
