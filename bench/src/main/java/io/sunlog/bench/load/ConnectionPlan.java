@@ -109,7 +109,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
   /** Returns how many event loops a region's peak rate needs, leaving each idle time. */
   private int getShardCount(double peakRate) {
     // Requests that are spread over many connections form no batches.
-    double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 100_000 : 10_000;
+    double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 70_000 : 10_000;
     return Math.clamp((long) Math.ceil(peakRate / ratePerShard), 1, MAX_SHARDS_PER_REGION);
   }
 }

@@ -29,6 +29,12 @@ final class ExecutionPlacement {
     return inBackground;
   }
 
+  /** Moves execution to the background, since the protocol thread has had no idle time. */
+  void recordSaturation() {
+    inBackground = true;
+    lightLoadNanos = 0;
+  }
+
   /**
    * Records an interval of {@code elapsedNanos}.
    *

@@ -65,6 +65,11 @@ final class ExecutionThread implements BatchExecutor, AutoCloseable {
     return System::nanoTime;
   }
 
+  /** See {@link ExecutionPlacement#recordSaturation}. */
+  void recordSaturation() {
+    placement.recordSaturation();
+  }
+
   boolean isInBackground() {
     return placement.isInBackground();
   }

@@ -70,6 +70,12 @@ public final class ProtocolLoop {
   /** A shorter wait between iterations costs more than it saves. */
   private static final long MIN_WAIT_NANOS = 200_000;
 
+  /**
+   * At this load between two ticks, the thread passes on execution and its borrowed loops at once.
+   * A step in the rate would otherwise queue for a whole interval of the load's measurement.
+   */
+  private static final int SATURATED_PERCENT = 95;
+
   private static final int MAX_SUBMISSIONS_PER_ITERATION = 1024;
 
   private final long startNanos = ProtocolClock.readNanos();
@@ -87,6 +93,7 @@ public final class ProtocolLoop {
   private final ManualIoEventLoop eventLoop;
   private final EventLoopMigrator borrower;
   private final ThreadLoadMeter loadMeter = new ThreadLoadMeter();
+  private final ThreadLoadMeter tickLoadMeter = new ThreadLoadMeter(TICK_NANOS - 2 * TICK_SLACK_NANOS);
   private final Transport transport;
   private final Replica replica;
   private final long bootId;
@@ -363,6 +370,10 @@ public final class ProtocolLoop {
   }
 
   private void reportLoad() {
+    if (tickLoadMeter.updateLoad() && tickLoadMeter.getLoadPercent() >= SATURATED_PERCENT) {
+      executionThread.recordSaturation();
+      borrower.returnLoops();
+    }
     if (loadMeter.updateLoad()) {
       // A busy replica runs queries on its client loops, and may wait for them.
       borrower.recordLoad(executionThread.isInBackground() ? 100 : loadMeter.getLoadPercent());

@@ -24,6 +24,17 @@ final class ExecutionPlacementTest {
   }
 
   @Test
+  void saturationMovesExecutionBeforeTheIntervalEnds() {
+    assertThat(recordIntervals(100, 5, 10)).isFalse();
+
+    placement.recordSaturation();
+
+    assertThat(placement.isInBackground()).isTrue();
+    assertThat(recordIntervals(9, 5, 10)).isTrue();
+    assertThat(recordIntervals(1, 5, 10)).isFalse();
+  }
+
+  @Test
   void neverReturnsToSaturatedProtocolThread() {
     assertThat(recordIntervals(1, 1, 95)).isTrue();
     assertThat(recordIntervals(100, 1, 95)).isTrue();

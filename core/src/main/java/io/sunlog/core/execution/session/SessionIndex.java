@@ -11,10 +11,20 @@ import java.util.Arrays;
 final class SessionIndex {
   static final int NO_SLOT = -1;
 
-  private static final int INITIAL_CAPACITY = 16;
+  private static final int INITIAL_BUCKET_COUNT = 32;
+
+  /**
+   * Beyond this size, the buckets grow once more, to {@link #FINAL_BUCKET_COUNT}. Rehashing the ids
+   * of a sale's opening would stall its writes for 10 ms and more.
+   */
+  private static final int MAX_DOUBLED_BUCKET_COUNT = 1 << 16;
+
+  private static final int FINAL_BUCKET_COUNT = 1 << 21;
+  private static final int PAGE_BITS = 10;
+  private static final int PAGE_SLOTS = 1 << PAGE_BITS;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  // Each slot is a record of these fields in one array. Free slots are linked by NEXT_IN_BUCKET.
+  // Each slot is a record of these fields in a page. Free slots are linked by NEXT_IN_BUCKET.
   private static final int ISSUE_INDEX = 0;
   private static final int RANDOM_BITS = 1;
   private static final int NEXT_IN_BUCKET = 2;
@@ -22,8 +32,8 @@ final class SessionIndex {
   private static final int NEWER = 4;
   private static final int FIELD_COUNT = 5;
 
-  private long[] records = new long[INITIAL_CAPACITY * FIELD_COUNT];
-  private int[] buckets = createBuckets(INITIAL_CAPACITY);
+  private long[][] pages = new long[1][];
+  private int[] buckets = createBuckets(INITIAL_BUCKET_COUNT);
   private int size;
   private int oldestSlot = NO_SLOT;
   private int newestSlot = NO_SLOT;
@@ -65,12 +75,8 @@ final class SessionIndex {
     int slot = freeSlot == NO_SLOT ? size : freeSlot;
     if (freeSlot != NO_SLOT) {
       freeSlot = getLink(freeSlot, NEXT_IN_BUCKET);
-    } else if (size * FIELD_COUNT == records.length) {
-      records = Arrays.copyOf(records, 2 * records.length);
-      buckets = createBuckets(2 * size);
-      for (int used = 0; used < size; used++) {
-        addToBucket(used);
-      }
+    } else {
+      addSlot();
     }
     size++;
     setField(slot, ISSUE_INDEX, id.issueIndex());
@@ -101,8 +107,26 @@ final class SessionIndex {
     return slot;
   }
 
-  private static int[] createBuckets(int capacity) {
-    int[] empty = new int[2 * capacity];
+  /** Provides the slot {@link #size}. All lower ones are in use. */
+  private void addSlot() {
+    if (size % PAGE_SLOTS == 0) {
+      if (size / PAGE_SLOTS == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * pages.length);
+      }
+      pages[size / PAGE_SLOTS] = new long[PAGE_SLOTS * FIELD_COUNT];
+    }
+    if (2 * size == buckets.length && buckets.length < FINAL_BUCKET_COUNT) {
+      buckets =
+          createBuckets(
+              buckets.length < MAX_DOUBLED_BUCKET_COUNT ? 2 * buckets.length : FINAL_BUCKET_COUNT);
+      for (int used = 0; used < size; used++) {
+        addToBucket(used);
+      }
+    }
+  }
+
+  private static int[] createBuckets(int bucketCount) {
+    int[] empty = new int[bucketCount];
     Arrays.fill(empty, NO_SLOT);
     return empty;
   }
@@ -149,10 +173,10 @@ final class SessionIndex {
   }
 
   private long getField(int slot, int field) {
-    return records[slot * FIELD_COUNT + field];
+    return pages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * FIELD_COUNT + field];
   }
 
   private void setField(int slot, int field, long value) {
-    records[slot * FIELD_COUNT + field] = value;
+    pages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * FIELD_COUNT + field] = value;
   }
 }
