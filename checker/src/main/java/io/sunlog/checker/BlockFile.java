@@ -73,7 +73,10 @@ final class BlockFile {
     if (version < 1 || version > BlockHeader.VERSION) {
       throw new HistoryFormatException(
           file,
-          "has format version " + version + "; this build reads versions 1 to " + BlockHeader.VERSION);
+          "has format version "
+              + version
+              + "; this build reads versions 1 to "
+              + BlockHeader.VERSION);
     }
   }
 

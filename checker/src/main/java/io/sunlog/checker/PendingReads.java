@@ -104,7 +104,8 @@ final class PendingReads {
       read.waiting =
           evaluated != null && evaluated.sharesResponseWith(read)
               ? evaluated.waiting
-              : !Responses.hasSameResult(model.executeRead(read.operation.request()), read.response);
+              : !Responses.hasSameResult(
+                  model.executeRead(read.operation.request()), read.response);
       evaluated = read;
       if (read.waiting) {
         fileRead(eventId, read);

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -174,7 +174,8 @@ interface RecordCodec<T> {
     }
 
     @Override
-    public void encode(LogEntry entry, @Nullable LogEntry previous, CodedOutputStream output) throws IOException {
+    public void encode(LogEntry entry, @Nullable LogEntry previous, CodedOutputStream output)
+        throws IOException {
       output.writeMessageNoTag(entry);
     }
 

@@ -6,7 +6,10 @@ import io.sunlog.api.v1.Response;
 
 /** A callback that stores or forwards the messages, and so would otherwise encode them again. */
 public interface EncodedResponseCallback extends ResponseCallback {
-  /** Like {@link #onResponse}, with the two messages' protobuf encodings. {@code encodedResponse} may also have the clock token that the replica issued. */
+  /**
+   * Like {@link #onResponse}, with the two messages' protobuf encodings. {@code encodedResponse}
+   * may also have the clock token that the replica issued.
+   */
   void onEncodedResponse(
       Request request, Response response, ByteString encodedRequest, ByteString encodedResponse);
 

@@ -54,7 +54,9 @@ class SharedReadsTest {
     client.runLoad(30, 0);
 
     assertThat(client.countAttempts()).isEqualTo(2);
-    assertThat(client.completions).extracting(SimulatedClient.Completion::latencyMillis).containsExactly(21L, 21L);
+    assertThat(client.completions)
+        .extracting(SimulatedClient.Completion::latencyMillis)
+        .containsExactly(21L, 21L);
   }
 
   @Test

@@ -153,7 +153,8 @@ public final class ClientPool implements Closeable {
             .setEventLoopGroup(eventLoop)
             .setClockTokensEnabled(clockTokens)
             // Separate requests or connections stand for independent callers.
-            .setReadSharingEnabled(transport == Transport.STREAM && region.connectionsPerReplica() == 1)
+            .setReadSharingEnabled(
+                transport == Transport.STREAM && region.connectionsPerReplica() == 1)
             .setCredentials(credentials)
             .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
             .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD)

@@ -93,7 +93,8 @@ public final class ProtocolLoop {
   private final ManualIoEventLoop eventLoop;
   private final EventLoopMigrator borrower;
   private final ThreadLoadMeter loadMeter = new ThreadLoadMeter();
-  private final ThreadLoadMeter tickLoadMeter = new ThreadLoadMeter(TICK_NANOS - 2 * TICK_SLACK_NANOS);
+  private final ThreadLoadMeter tickLoadMeter =
+      new ThreadLoadMeter(TICK_NANOS - 2 * TICK_SLACK_NANOS);
   private final Transport transport;
   private final Replica replica;
   private final long bootId;
