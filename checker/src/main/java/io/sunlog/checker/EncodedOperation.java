@@ -4,7 +4,11 @@ import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.Response;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Operation} whose request and response are in their protobuf encodings. */
+/**
+ * An {@link Operation} whose request and response are in their protobuf encodings.
+ *
+ * @param invokeNanos that of the operation, minus {@link Operation#getStalenessNanos}
+ */
 public record EncodedOperation(
     ByteString request, @Nullable ByteString response, long invokeNanos, long completeNanos) {
   static EncodedOperation encodeOperation(Operation operation) {
@@ -12,7 +16,7 @@ public record EncodedOperation(
     return new EncodedOperation(
         operation.request().toByteString(),
         response == null ? null : response.toByteString(),
-        operation.invokeNanos(),
+        operation.includeStaleness().invokeNanos(),
         operation.completeNanos());
   }
 }

@@ -57,6 +57,7 @@ public final class HistoryChecker {
   public static CheckResult checkHistory(
       List<Operation> operations, List<LogEntry> feed, CheckOptions options) {
     List<Operation> sorted = new ArrayList<>(operations);
+    sorted.replaceAll(Operation::includeStaleness);
     sorted.sort(Comparator.comparingLong(Operation::invokeNanos));
     return RealTimeSweep.checkHistory(
         sorted.stream().map(RoutedOperation::createFrom).iterator(), feed.iterator(), options);

@@ -1,7 +1,9 @@
 package io.sunlog.checker;
 
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,5 +22,23 @@ public record Operation(
       throw new IllegalArgumentException(
           "completeNanos " + completeNanos + " is less than invokeNanos " + invokeNanos);
     }
+  }
+
+  /**
+   * Returns how much earlier than its invocation the operation with {@code response} may take
+   * effect. A stale read must be linearizable if it counts as invoked that much earlier.
+   */
+  public static long getStalenessNanos(@Nullable Response response) {
+    return response == null
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(Math.max(0, response.getStalenessMs()));
+  }
+
+  /** Returns this operation as it is checked, with the staleness of a read in its invocation. */
+  Operation includeStaleness() {
+    long stalenessNanos = WriteIdentity.isWrite(request) ? 0 : getStalenessNanos(response);
+    return stalenessNanos == 0
+        ? this
+        : new Operation(request, response, invokeNanos - stalenessNanos, completeNanos);
   }
 }

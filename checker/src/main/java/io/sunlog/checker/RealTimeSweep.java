@@ -3,6 +3,7 @@ package io.sunlog.checker;
 import static io.sunlog.checker.Descriptions.describeOperation;
 import static io.sunlog.checker.Descriptions.describeResult;
 
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.LogEntry;
@@ -187,6 +188,7 @@ final class RealTimeSweep {
     if (response == null || !(Responses.isDecided(response) || Responses.isInvalid(response))) {
       return;
     }
+    checkStaleness(operation, response);
     if (Responses.isInvalid(response)
         || !Requests.isInventoryRead(operation.request())
         || (replay.isPartial() && operation.request().hasListEvents())
@@ -197,6 +199,20 @@ final class RealTimeSweep {
     PendingRead read = replay.getPendingReads().addRead(operation, response);
     if (read != null) {
       completions.add(new ReadCompletion(operation.completeNanos(), read, bound, writeBound));
+    }
+  }
+
+  private void checkStaleness(Operation read, Response response) {
+    if (!response.hasStalenessMs()) {
+      return;
+    }
+    int maxMillis = StalenessField.readFrom(read.request());
+    if (maxMillis == 0 || response.getStalenessMs() > maxMillis) {
+      violations.report(
+          Kind.STALE_READ,
+          () ->
+              "%s has staleness_ms %d, but max_staleness_ms is %d"
+                  .formatted(describeOperation(read), response.getStalenessMs(), maxMillis));
     }
   }
 

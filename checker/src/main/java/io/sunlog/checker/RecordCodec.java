@@ -124,12 +124,12 @@ interface RecordCodec<T> {
   final class OperationCodec implements RecordCodec<Operation> {
     @Override
     public long getKey(Operation operation) {
-      return operation.invokeNanos();
+      return operation.includeStaleness().invokeNanos();
     }
 
     @Override
     public boolean isOutlier(Operation operation) {
-      return operation.completeNanos() - operation.invokeNanos() > SLOW_OPERATION_NANOS;
+      return operation.completeNanos() - getKey(operation) > SLOW_OPERATION_NANOS;
     }
 
     @Override

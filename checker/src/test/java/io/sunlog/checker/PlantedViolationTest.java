@@ -17,6 +17,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted histories, with times in milliseconds. Event e is created at index 2. */
 final class PlantedViolationTest {
@@ -64,6 +66,30 @@ final class PlantedViolationTest {
     LogEntry.Builder entry = feed.removeLast().toBuilder();
     editor.accept(entry);
     feed.add(entry.build());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 100, false", "100, 79, true", "90, 100, true", "0, 100, true"})
+  void staleReadMustKeepItsStalenessAndItsBound(
+      int maxMillis, int stalenessMillis, boolean violates) {
+    Request read = parseRequest("get_seat {event_id: 'e' max_staleness_ms: " + maxMillis + "}");
+    Response answer = executeRequest(read).toBuilder().setStalenessMs(stalenessMillis).build();
+    runRequest(createSale(0), 10, 20);
+    recordOperation(read, answer, 100, 101);
+
+    assertViolations(violates ? new Kind[] {Kind.STALE_READ} : new Kind[0]);
+  }
+
+  @Test
+  void staleReadMustBeACommittedState() {
+    Request read = parseRequest("get_seat_range {event_id: 'e' max_staleness_ms: 100}");
+    runRequest(createSale(0), 10, 20);
+    runRequest(createSale(1), 30, 40);
+    Response.Builder answer = executeRequest(read).toBuilder().setStalenessMs(100);
+    answer.getSeatRangeBuilder().setStates("fsff");
+    recordOperation(read, answer.build(), 105, 106);
+
+    assertViolations(Kind.WRONG_READ);
   }
 
   private CheckResult assertViolations(Kind... expected) {

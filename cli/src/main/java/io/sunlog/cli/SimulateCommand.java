@@ -56,7 +56,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--profile",
       paramLabel = "NAME",
-      description = "The mix of faults: standard (default), or rollbacks.")
+      description = "The mix of faults: standard (default), rollbacks or stale-reads.")
   private String profileName = "standard";
 
   @Option(
@@ -100,9 +100,11 @@ final class SimulateCommand implements Callable<Integer> {
     return switch (profileName) {
       case "standard" -> FaultProfile.STANDARD;
       case "rollbacks" -> FaultProfile.ROLLBACKS;
+      case "stale-reads" -> FaultProfile.STALE_READS;
       default ->
           throw new ParameterException(
-              spec.commandLine(), "--profile must be standard or rollbacks, but is " + profileName);
+              spec.commandLine(),
+              "--profile must be standard, rollbacks or stale-reads, but is " + profileName);
     };
   }
 

@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.AddedSections;
@@ -49,6 +50,7 @@ import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.UnblockSeatsRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -63,7 +65,15 @@ public final class AsyncInventory {
   private final Session session;
   private final @Nullable WriteIdentity identity;
 
+  private final int maxStalenessMillis;
+
   AsyncInventory(Session session, @Nullable WriteIdentity identity) {
+    this(session, identity, 0);
+  }
+
+  private AsyncInventory(
+      Session session, @Nullable WriteIdentity identity, int maxStalenessMillis) {
+    this.maxStalenessMillis = maxStalenessMillis;
     this.session = session;
     this.identity = identity;
   }
@@ -82,7 +92,21 @@ public final class AsyncInventory {
     if (sequence < 1) {
       throw new IllegalArgumentException("sequence " + sequence + " must be at least 1");
     }
-    return new AsyncInventory(session, new WriteIdentity(clientId, sequence, 0));
+    return new AsyncInventory(
+        session, new WriteIdentity(clientId, sequence, 0), maxStalenessMillis);
+  }
+
+  /**
+   * Returns these operations with reads that accept a state of up to {@code maxStaleness} ago. The
+   * nearest replica answers them by itself, also without a leader, and sets {@code staleness_ms}.
+   */
+  public AsyncInventory withMaxStaleness(Duration maxStaleness) {
+    if (maxStaleness.isNegative()
+        || maxStaleness.compareTo(Duration.ofMillis(Integer.MAX_VALUE)) > 0) {
+      throw new IllegalArgumentException(
+          "maxStaleness " + maxStaleness + " must be from 0 to " + Integer.MAX_VALUE + " ms");
+    }
+    return new AsyncInventory(session, identity, (int) maxStaleness.toMillis());
   }
 
   /** Creates an event. Its seats are numbered from 0 across the sections. */
@@ -278,6 +302,8 @@ public final class AsyncInventory {
     Request request = builder.build();
     if (identity != null && WriteIdentity.isWrite(request)) {
       request = identity.applyTo(request);
+    } else if (maxStalenessMillis > 0) {
+      request = StalenessField.applyTo(request, maxStalenessMillis);
     }
     return session.executeRequest(request, valueReader);
   }

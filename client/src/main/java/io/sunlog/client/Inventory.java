@@ -33,6 +33,7 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.UnblockSeatsRequest;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -50,6 +51,11 @@ public final class Inventory {
   /** Returns these operations for one write; see {@link AsyncInventory#withIdentity}. */
   public Inventory withIdentity(String clientId, long sequence) {
     return new Inventory(client, operations.withIdentity(clientId, sequence));
+  }
+
+  /** Returns these operations with stale reads; see {@link AsyncInventory#withMaxStaleness}. */
+  public Inventory withMaxStaleness(Duration maxStaleness) {
+    return new Inventory(client, operations.withMaxStaleness(maxStaleness));
   }
 
   /** Creates an event. Its seats are numbered from 0 across the sections. */

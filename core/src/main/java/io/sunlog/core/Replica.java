@@ -49,6 +49,7 @@ import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.read.StaleReads;
 import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.LogComparison;
 import io.sunlog.core.recovery.PeerWatermarks;
@@ -556,6 +557,11 @@ public final class Replica {
     flushDisk();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
     return applier.hasWork() ? 0 : context.getFlushDelayNanos();
+  }
+
+  /** Returns the bound on the state's age. Any thread may call it. */
+  public StaleReads getStaleReads() {
+    return reads.getStaleReads();
   }
 
   /** Returns the time of the last call, from which any thread can create clock tokens. */

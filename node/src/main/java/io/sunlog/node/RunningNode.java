@@ -210,6 +210,11 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public int measureStalenessMillis(int maxMillis) {
+    return loop.measureStalenessMillis(maxMillis);
+  }
+
+  @Override
   public NodeCounters getCounters() {
     return loop.getCounters();
   }

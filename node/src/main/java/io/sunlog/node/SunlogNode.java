@@ -108,6 +108,13 @@ public interface SunlogNode extends AutoCloseable {
    */
   ClockToken issueClockToken();
 
+  /**
+   * Returns, without blocking, an upper bound on the age of this replica's state, or -1 if that
+   * exceeds {@code maxMillis}. It holds for a {@link Request.Read#stale} read that is submitted
+   * next.
+   */
+  int measureStalenessMillis(int maxMillis);
+
   /** Returns the live counters of protocol events and unknown outcomes. */
   NodeCounters getCounters();
 

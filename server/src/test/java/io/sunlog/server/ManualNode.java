@@ -124,6 +124,11 @@ final class ManualNode implements SunlogNode {
   }
 
   @Override
+  public int measureStalenessMillis(int maxMillis) {
+    return -1;
+  }
+
+  @Override
   public NodeCounters getCounters() {
     return counters;
   }

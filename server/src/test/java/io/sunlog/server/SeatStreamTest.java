@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.BlockSeatsRequest;
@@ -278,6 +279,55 @@ class SeatStreamTest {
     }
   }
 
+  @Test
+  void lastReplicaServesTheMapWithinItsBoundWithATagAndCompression() throws Exception {
+    startCluster(3, 5000);
+    inventory.createHold(createHold(600, 1));
+    String expected = "fh" + "f".repeat(4998);
+    List<ServerConfiguration> survivor = configurations.subList(0, 1);
+    Inventory grpc =
+        connectClient(Transport.GRPC, survivor)
+            .getInventory()
+            .withMaxStaleness(Duration.ofMinutes(5));
+    await()
+        .until(
+            () -> {
+              var read = grpc.getSeatRange("gala", 0, 0).response();
+              return read.hasStalenessMs() && read.getSeatRange().getStates().equals(expected);
+            });
+    servers.subList(1, 3).forEach(SunlogServer::close);
+
+    for (Transport transport : Transport.values()) {
+      Response read =
+          connectClient(transport, survivor)
+              .getInventory()
+              .withMaxStaleness(Duration.ofMinutes(5))
+              .getSeatRange("gala", 0, 0)
+              .response();
+      assertThat(read.getReadStrategy()).isEqualTo("stale");
+      assertThat(read.getStalenessMs()).isPositive();
+      assertThat(read.getSeatRange().getStates()).isEqualTo(expected);
+    }
+    String path = "/v1/events/gala/seats?max_staleness_ms=300000";
+    var compressed = sendRequest(0, path, "Accept-Encoding", "gzip");
+    assertThat(
+            new ObjectMapper()
+                .readTree(new GZIPInputStream(compressed.body()))
+                .get("states")
+                .asText())
+        .isEqualTo(expected);
+    String tag = compressed.headers().firstValue("etag").orElseThrow();
+    assertThat(sendRequest(0, path, "If-None-Match", tag).statusCode()).isEqualTo(304);
+    assertThat(sendRequest(0, path + "&from=1", "If-None-Match", tag).statusCode()).isEqualTo(200);
+    assertThat(
+            sendRequest(0, path, "Accept-Encoding", "gzip;q=0")
+                .headers()
+                .allValues("content-encoding"))
+        .isEmpty();
+    assertThat(sendRequest(0, path.replace("=", "=-"), "Accept", "*/*").statusCode())
+        .isEqualTo(400);
+  }
+
   private void startCluster(int replicaCount, int seatCount) throws Exception {
     configurations =
         TestConfigurations.createCluster(directory, replicaCount).stream()
@@ -324,13 +374,19 @@ class SeatStreamTest {
         .build();
   }
 
-  private HttpResponse<InputStream> sendRequest(int replica, String... headers) throws Exception {
+  private HttpResponse<InputStream> sendRequest(int replica, String header, String value)
+      throws Exception {
+    return sendRequest(replica, STREAM_PATH, header, value);
+  }
+
+  private HttpResponse<InputStream> sendRequest(
+      int replica, String path, String header, String value) throws Exception {
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     resources.push(client::shutdownNow);
     String address = Addresses.formatAddress(configurations.get(replica).httpAddress());
     return client.send(
-        HttpRequest.newBuilder(URI.create("http://" + address + STREAM_PATH))
-            .headers(headers)
+        HttpRequest.newBuilder(URI.create("http://" + address + path))
+            .header(header, value)
             .build(),
         HttpResponse.BodyHandlers.ofInputStream());
   }

@@ -14,6 +14,7 @@ final class OperationSampler {
 
   private final List<EventSet> eventSets;
   private final boolean[] homeSales;
+  private final int maxStalenessMillis;
   private final DiscreteDistribution setDistribution;
   private final DiscreteDistribution readDistribution;
   private final DiscreteDistribution writeDistribution;
@@ -23,6 +24,7 @@ final class OperationSampler {
   OperationSampler(Phase phase, String region, List<EventSet> eventSets) {
     RequestMix mix = phase.mix();
     this.eventSets = eventSets;
+    this.maxStalenessMillis = mix.maxStalenessMillis();
     this.homeSales = new boolean[eventSets.size()];
     for (EventSet set : eventSets) {
       homeSales[set.index()] = isOnSale(set, phase) && set.region().equals(region);
@@ -43,6 +45,10 @@ final class OperationSampler {
   OperationType drawType(double readFraction, SplittableRandom random) {
     boolean read = random.nextDouble() < readFraction;
     return TYPES[(read ? readDistribution : writeDistribution).drawIndex(random)];
+  }
+
+  int getMaxStalenessMillis() {
+    return maxStalenessMillis;
   }
 
   EventSet drawEventSet(SplittableRandom random) {

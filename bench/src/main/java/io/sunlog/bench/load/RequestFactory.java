@@ -71,14 +71,20 @@ final class RequestFactory {
           request.setGetSeat(
               GetSeatRequest.newBuilder()
                   .setEventId(eventId)
-                  .setSeat(firstSeat + random.nextInt(blockSize)));
+                  .setSeat(firstSeat + random.nextInt(blockSize))
+                  .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
       case RANGE ->
           request.setGetSeatRange(
               GetSeatRangeRequest.newBuilder()
                   .setEventId(eventId)
                   .setFrom(firstSeat)
-                  .setCount(blockSize));
-      case SUMMARY -> request.setGetEvent(GetEventRequest.newBuilder().setEventId(eventId));
+                  .setCount(blockSize)
+                  .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
+      case SUMMARY ->
+          request.setGetEvent(
+              GetEventRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
       default ->
           request.setCreateHold(
               createHold(firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));

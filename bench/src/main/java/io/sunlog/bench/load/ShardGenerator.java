@@ -12,6 +12,7 @@ import io.sunlog.bench.statistics.RegionStatistics;
 import io.sunlog.bench.workload.OperationType;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.ScheduledPhase;
+import io.sunlog.checker.Operation;
 import io.sunlog.client.EncodedResponseCallback;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -263,7 +264,7 @@ final class ShardGenerator {
           shard.recordOperation(
               encodedRequest,
               encodedResponse,
-              clockStartNanoTime + sentNanos,
+              clockStartNanoTime + sentNanos - Operation.getStalenessNanos(response),
               clockStartNanoTime + completedNanos);
         }
         task.sendOverdueOperations(completedNanos);

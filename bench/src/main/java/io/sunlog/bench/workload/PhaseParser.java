@@ -55,7 +55,8 @@ final class PhaseParser {
         "foreign_share",
         "zipf",
         "reads",
-        "writes");
+        "writes",
+        "max_staleness_ms");
     values.putAll(phase.asMap());
     double duration = getValue(phase, "duration_s").asDouble(0.001, Schedule.MAX_DURATION_SECONDS);
     double ramp = getNumberOrZero("ramp_s", Schedule.MAX_DURATION_SECONDS);
@@ -103,7 +104,8 @@ final class PhaseParser {
         getNumberOrZero("zipf", 10),
         parseTypeShares(getValue(phase, "reads").allowKeys("seat", "range", "summary")),
         parseTypeShares(
-            getValue(phase, "writes").allowKeys("hold", "purchase", "release", "refund")));
+            getValue(phase, "writes").allowKeys("hold", "purchase", "release", "refund")),
+        (int) getNumberOrZero("max_staleness_ms", Integer.MAX_VALUE));
   }
 
   private List<String> parseSales() {

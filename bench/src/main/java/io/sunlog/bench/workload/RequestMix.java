@@ -11,6 +11,7 @@ import java.util.Map;
  * @param zipfExponent the skew over events and over blocks of seats; 0 is uniform
  * @param readShares the shares of the read types, which sum to 1
  * @param writeShares the shares of the write types, which sum to 1
+ * @param maxStalenessMillis the {@code max_staleness_ms} of the reads
  */
 public record RequestMix(
     double hotShare,
@@ -18,4 +19,5 @@ public record RequestMix(
     double foreignShare,
     double zipfExponent,
     Map<OperationType, Double> readShares,
-    Map<OperationType, Double> writeShares) {}
+    Map<OperationType, Double> writeShares,
+    int maxStalenessMillis) {}

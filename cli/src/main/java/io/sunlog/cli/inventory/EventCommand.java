@@ -122,10 +122,10 @@ public final class EventCommand {
   @Command(name = "get", description = "Show the seat counts of an event.")
   void getEvent(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    remote.runOperation(
-        client -> client.getInventory().getEvent(eventId), InventoryText::formatEvent);
+    read.runRead(remote, inventory -> inventory.getEvent(eventId), InventoryText::formatEvent);
   }
 
   @Command(name = "map", description = "Show the rows, aisles and categories of an event.")
@@ -137,18 +137,21 @@ public final class EventCommand {
               paramLabel = "TOKEN",
               description = "Continue a map.")
           String pageToken,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    remote.runOperation(
-        client -> client.getInventory().getSeatMap(eventId, pageToken),
+    read.runRead(
+        remote,
+        inventory -> inventory.getSeatMap(eventId, pageToken),
         InventoryText::formatSeatMap);
   }
 
   @Command(name = "list", description = "List the events.")
-  void listEvents(@Mixin PageOptions page, @Mixin RemoteOptions remote) throws IOException {
+  void listEvents(@Mixin PageOptions page, @Mixin ReadOptions read, @Mixin RemoteOptions remote)
+      throws IOException {
     var request =
         ListEventsRequest.newBuilder().setLimit(page.limit).setPageToken(page.pageToken).build();
-    remote.runOperation(
-        client -> client.getInventory().listEvents(request), InventoryText::formatEventPage);
+    read.runRead(
+        remote, inventory -> inventory.listEvents(request), InventoryText::formatEventPage);
   }
 }

@@ -106,10 +106,12 @@ public final class HoldCommand {
   void getHold(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
       @Parameters(index = "1", paramLabel = "HOLD", description = "The hold id.") String holdId,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    remote.runOperation(
-        client -> client.getInventory().getHold(eventId, holdId),
+    read.runRead(
+        remote,
+        inventory -> inventory.getHold(eventId, holdId),
         hold -> InventoryText.formatHolds(List.of(hold), ""));
   }
 
@@ -119,6 +121,7 @@ public final class HoldCommand {
       @Option(names = "--buyer", paramLabel = "BUYER", description = "Default: every buyer.")
           Optional<String> buyer,
       @Mixin PageOptions page,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
     var request =
@@ -127,8 +130,9 @@ public final class HoldCommand {
             .setLimit(page.limit)
             .setPageToken(page.pageToken);
     buyer.ifPresent(request::setBuyer);
-    remote.runOperation(
-        client -> client.getInventory().listHolds(request.build()),
+    read.runRead(
+        remote,
+        inventory -> inventory.listHolds(request.build()),
         holds -> InventoryText.formatHolds(holds.getHoldsList(), holds.getNextPageToken()));
   }
 }

@@ -128,10 +128,12 @@ public final class OrderCommand {
   void getOrder(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
       @Parameters(index = "1", paramLabel = "ORDER", description = "The order id.") String orderId,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    remote.runOperation(
-        client -> client.getInventory().getOrder(eventId, orderId),
+    read.runRead(
+        remote,
+        inventory -> inventory.getOrder(eventId, orderId),
         order -> InventoryText.formatOrders(List.of(order), ""));
   }
 
@@ -141,6 +143,7 @@ public final class OrderCommand {
       @Option(names = "--buyer", paramLabel = "BUYER", description = "Default: every buyer.")
           Optional<String> buyer,
       @Mixin PageOptions page,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
     var request =
@@ -149,8 +152,9 @@ public final class OrderCommand {
             .setLimit(page.limit)
             .setPageToken(page.pageToken);
     buyer.ifPresent(request::setBuyer);
-    remote.runOperation(
-        client -> client.getInventory().listOrders(request.build()),
+    read.runRead(
+        remote,
+        inventory -> inventory.listOrders(request.build()),
         orders -> InventoryText.formatOrders(orders.getOrdersList(), orders.getNextPageToken()));
   }
 }

@@ -21,10 +21,10 @@ public final class SeatCommand {
   void getSeat(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
       @Parameters(index = "1", paramLabel = "SEAT", description = "The seat number.") int seat,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    remote.runOperation(
-        client -> client.getInventory().getSeat(eventId, seat), InventoryText::formatSeat);
+    read.runRead(remote, inventory -> inventory.getSeat(eventId, seat), InventoryText::formatSeat);
   }
 
   @Command(name = "list", description = "Show the states of a range of seats.")
@@ -42,10 +42,12 @@ public final class SeatCommand {
               paramLabel = "N",
               description = "The number of seats. Default: 1000.")
           int count,
+      @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    remote.runOperation(
-        client -> client.getInventory().getSeatRange(eventId, from, count),
+    read.runRead(
+        remote,
+        inventory -> inventory.getSeatRange(eventId, from, count),
         InventoryText::formatSeatRange);
   }
 

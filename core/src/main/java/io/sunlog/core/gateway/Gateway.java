@@ -109,7 +109,11 @@ public final class Gateway {
     batch.arrivalNanos = context.getNowNanos();
     batch.deliveries = deliveries;
     batchesById.put(batch.id, batch);
-    sendBatch(batch, chooseExecutor(batch));
+    if (!(batch instanceof PendingQueryBatch queries
+        && queries.stale
+        && reads.tryExecuteStale(queries.queries))) {
+      sendBatch(batch, chooseExecutor(batch));
+    }
   }
 
   public void handleMessage(int sender, long senderBootId, Message.ProxyBatchMessage message) {
@@ -358,6 +362,10 @@ public final class Gateway {
 
   /** The first outcome is representative: {@code results} come from one entry, round or timeout. */
   private void recordResults(PendingBatch batch, ResultBatch results) {
+    // An answer from the local state shows nothing about the route, or about the queues of rounds.
+    if (batch instanceof PendingQueryBatch queries && queries.stale && batch.attemptCount == 0) {
+      return;
+    }
     Outcome outcome = results.getOutcome(0);
     if (outcome instanceof Outcome.Unknown unknown) {
       if (batch instanceof PendingCommandBatch && unknown.reason() == Outcome.Reason.TIMEOUT) {

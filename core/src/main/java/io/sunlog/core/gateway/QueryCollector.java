@@ -36,12 +36,15 @@ final class QueryCollector {
     /** Barriers have their own batches, as they are not counted as reads. */
     final boolean barriers;
 
+    final boolean stale;
+
     final @Nullable CallerTime firstTime;
     @Nullable CallerTime combinedTime;
 
-    OpenBatch(Waiters waiters, boolean barriers, @Nullable CallerTime firstTime) {
+    OpenBatch(Waiters waiters, boolean barriers, boolean stale, @Nullable CallerTime firstTime) {
       this.waiters = waiters;
       this.barriers = barriers;
+      this.stale = stale;
       this.firstTime = firstTime;
       combinedTime = firstTime;
     }
@@ -63,7 +66,11 @@ final class QueryCollector {
     if (time != null && !time.isUsableBy(intake.bootId)) {
       time = null;
     }
-    OpenBatch batch = findOrOpenBatch(request instanceof Request.ReadBarrier, time);
+    OpenBatch batch =
+        findOrOpenBatch(
+            request instanceof Request.ReadBarrier,
+            request instanceof Request.Read read && read.stale(),
+            time);
     if (batch == null
         || batch.builder.getCount() == MAX_QUERY_COUNT
         || batch.builder.getSizeBytes() >= TARGET_BYTES) {
@@ -85,7 +92,9 @@ final class QueryCollector {
   void closeBatches(Consumer<PendingBatch> sink) {
     for (OpenBatch batch : openBatches) {
       var pending = new PendingQueryBatch(batch.builder, batch.combinedTime, batch.waiters);
-      if (!batch.barriers) {
+      pending.stale = batch.stale;
+      // A stale read takes the same time under every plan of the controller.
+      if (!batch.barriers && !batch.stale) {
         boolean hasToken = batch.combinedTime != null;
         intake.loadMeter.recordReads(pending.getRequestCount(), hasToken);
         intake.scopeMeter.recordReads(pending.queries, hasToken);
@@ -95,9 +104,11 @@ final class QueryCollector {
     openBatches.clear();
   }
 
-  private @Nullable OpenBatch findOrOpenBatch(boolean barrier, @Nullable CallerTime time) {
+  private @Nullable OpenBatch findOrOpenBatch(
+      boolean barrier, boolean stale, @Nullable CallerTime time) {
     for (OpenBatch batch : openBatches) {
       if (batch.barriers == barrier
+          && batch.stale == stale
           && (batch.firstTime == null
               ? time == null
               : time != null && areSimilar(batch.firstTime, time))) {
@@ -107,7 +118,7 @@ final class QueryCollector {
     if (openBatches.size() == MAX_OPEN_BATCH_COUNT) {
       return null;
     }
-    openBatches.add(new OpenBatch(new Waiters(dispatcher), barrier, time));
+    openBatches.add(new OpenBatch(new Waiters(dispatcher), barrier, stale, time));
     return openBatches.getLast();
   }
 

@@ -18,6 +18,7 @@ import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -47,6 +48,7 @@ public final class ReadCoordinator {
   private final Leases leases;
   private final RegionalReads regionalReads;
   private final NeighborReads neighborReads;
+  private final StaleReads staleReads;
 
   private final ReplicaContext.Stopwatch sinceRound;
   private final ReplicaContext.Stopwatch sinceBroadcastRound;
@@ -92,6 +94,7 @@ public final class ReadCoordinator {
     neighborReads = new NeighborReads(context, applier, holder);
     regionalReads = new RegionalReads(context, local, applier, leases, holder, neighborReads);
 
+    staleReads = new StaleReads(context, local, recovery);
     executor = new ReadExecutor(local.log(), applier, loadMeter);
     responder =
         new ProbeResponder(
@@ -116,6 +119,19 @@ public final class ReadCoordinator {
       newReads.clockFree().add(reads);
     }
     regionalReads.offerBatch(batch, leasedRoundNanos);
+  }
+
+  public StaleReads getStaleReads() {
+    return staleReads;
+  }
+
+  /** Answers {@code batch} from the present state, or returns false if its age is unknown. */
+  public boolean tryExecuteStale(QueryBatch batch) {
+    ReadStrategy strategy = staleReads.findConfirmingStrategy();
+    if (strategy != null) {
+      executor.executeAtIndex(List.of(new SelectedQueries(batch, null)), 0, strategy);
+    }
+    return strategy != null;
   }
 
   public void handleMessage(int sender, long senderBootId, Message.ReadMessage message) {
@@ -234,6 +250,10 @@ public final class ReadCoordinator {
       broadcastRoundDue |= sinceBroadcastRound.restartIfElapsed(BROADCAST_ROUND_INTERVAL_NANOS);
     }
 
+    QueryBatch barrier = staleReads.advanceBarriers();
+    if (barrier != null) {
+      newReads.clockFree().add(new SelectedQueries(barrier, null));
+    }
     executor.dropCompletedReads();
     neighborReads.dropCompletedReads();
     regionalReads.advanceTime();

@@ -161,6 +161,7 @@ public final class ProtocolLoop {
     this.bootId = options.replica().bootId();
     this.status = replica.getStatus();
     this.replicaTime = replica.getTime();
+    replica.getStaleReads().enableBarriers();
   }
 
   public void listen() throws IOException {
@@ -240,6 +241,15 @@ public final class ProtocolLoop {
   /** Returns a token with the present time. Any thread may call it. */
   public ClockToken issueClockToken() {
     return replicaTime.createToken(bootId, ProtocolClock.readRawNanos());
+  }
+
+  /** See {@link io.sunlog.core.read.StaleReads#measureStalenessMillis}. Any thread may call it. */
+  public int measureStalenessMillis(int maxMillis) {
+    // The earlier time is read first.
+    ReplicaTime published = replicaTime;
+    return replica
+        .getStaleReads()
+        .measureStalenessMillis(maxMillis, published.advanceTo(ProtocolClock.readClocks()));
   }
 
   /** Captures the state machine. Only a request's callback on the protocol thread may call it. */

@@ -23,12 +23,23 @@ final class EncodedResponse {
 
   private final byte[] head;
   private final byte[] body;
+  private final boolean hasLength;
   private int bodyOffset;
 
   /** {@code head} is a result of {@link #encodeHead}. */
   EncodedResponse(byte[] head, byte[] body) {
+    this(head, body, true);
+  }
+
+  private EncodedResponse(byte[] head, byte[] body, boolean hasLength) {
     this.head = head;
     this.body = body;
+    this.hasLength = hasLength;
+  }
+
+  /** Returns a response whose status allows no content. {@code head} has no final line break. */
+  static EncodedResponse createWithoutContent(String head) {
+    return new EncodedResponse(head.getBytes(US_ASCII), new byte[0], false);
   }
 
   /**
@@ -63,7 +74,7 @@ final class EncodedResponse {
     if (sliceOffset > 0) {
       return allocator.ioBuffer(sliceBytes).writeBytes(body, sliceOffset, sliceBytes);
     }
-    byte[] contentLength = Integer.toString(body.length).getBytes(US_ASCII);
+    byte[] contentLength = (hasLength ? Integer.toString(body.length) : "").getBytes(US_ASCII);
     byte[] headEnd = CLOSE_HEAD_END;
     if (keepAlive) {
       headEnd = request.protocolVersion().isKeepAliveDefault() ? HEAD_END : KEEP_ALIVE_HEAD_END;

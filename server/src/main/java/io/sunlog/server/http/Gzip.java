@@ -1,6 +1,5 @@
 package io.sunlog.server.http;
 
-import com.google.common.primitives.Bytes;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.ByteArrayOutputStream;
@@ -54,12 +53,6 @@ final class Gzip {
         .putShort((short) ~content.length)
         .put(content)
         .array();
-  }
-
-  static byte[] compressBody(byte[] content) {
-    Gzip gzip = new Gzip();
-    gzip.recordContent(content);
-    return Bytes.concat(HEADER, compressBlock(content), gzip.encodeTrailer());
   }
 
   static byte[] copyHeader() {

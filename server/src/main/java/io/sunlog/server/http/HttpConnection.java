@@ -183,10 +183,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
     encoder.accept(value, output);
     Exchange exchange = getExchange(requestId);
+    MessageView response = MessageView.createResponseView(output.getArray(), output.getSize());
+    EncodedResponse range = SeatRangeResponses.encodeIfRange(response, exchange.head);
     exchange.setResponse(
-        HttpResponses.encodeResponse(
-            MessageView.createResponseView(output.getArray(), output.getSize()),
-            exchange.isRead()));
+        range == null ? HttpResponses.encodeResponse(response, exchange.isRead()) : range);
     advanceTask.scheduleTask();
   }
 

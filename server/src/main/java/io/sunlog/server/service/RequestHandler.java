@@ -1,9 +1,11 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
+import io.sunlog.core.model.clock.CallerTime;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.OutcomeListener;
 import io.sunlog.core.model.request.Request;
@@ -13,6 +15,7 @@ import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.AnswerEncoder;
+import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import java.util.EnumSet;
@@ -20,6 +23,7 @@ import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -161,10 +165,21 @@ public final class RequestHandler {
     Request translated = translator.translateRequest(request);
     OutcomeListener outcomeListener = listener;
     if (translated instanceof Request.Read read) {
-      translated = new Request.Read(read.query(), clock.parseCallerTime(request));
-      if (!clock.hasIssuedToken()) {
+      CallerTime callerTime = clock.parseCallerTime(request);
+      int maxStalenessMillis = StalenessField.readFrom(request);
+      int stalenessMillis =
+          maxStalenessMillis == 0 ? -1 : service.measureStalenessMillis(maxStalenessMillis);
+      boolean stale = stalenessMillis >= 0;
+      translated = new Request.Read(read.query(), stale ? null : callerTime, stale);
+      if (stale) {
+        outcomeListener =
+            createListener(
+                (answer, output) ->
+                    AnswerEncoder.encodeStaleAnswer(answer, stalenessMillis, output),
+                null);
+      } else if (!clock.hasIssuedToken()) {
         BatchClock.IssuedToken token = clock.issueToken();
-        outcomeListener = (id, sequence, outcome) -> handleOutcome(id, sequence, outcome, token);
+        outcomeListener = createListener(token::encodeAnswer, token);
       }
     } else if (translated instanceof Request.Control) {
       MemoryAccount.Charge charge = chargeRequest(requestId);
@@ -182,15 +197,25 @@ public final class RequestHandler {
   }
 
   private void handleOutcome(long requestId, long sequence, Outcome outcome) {
-    handleOutcome(requestId, sequence, outcome, null);
+    handleOutcome(requestId, sequence, outcome, AnswerEncoder::encodeAnswer, null);
+  }
+
+  private OutcomeListener createListener(
+      BiConsumer<Outcome.Answered, ProtoOutput> answerEncoder,
+      BatchClock.@Nullable IssuedToken token) {
+    return (id, sequence, outcome) -> handleOutcome(id, sequence, outcome, answerEncoder, token);
   }
 
   private void handleOutcome(
-      long requestId, long sequence, Outcome outcome, BatchClock.@Nullable IssuedToken token) {
+      long requestId,
+      long sequence,
+      Outcome outcome,
+      BiConsumer<Outcome.Answered, ProtoOutput> answerEncoder,
+      BatchClock.@Nullable IssuedToken token) {
     counter.recordReply();
     try {
       if (!isClientGone()) {
-        sendOutcome(requestId, sequence, outcome, token);
+        sendOutcome(requestId, sequence, outcome, answerEncoder, token);
       }
     } catch (RuntimeException | Error failure) {
       account.failConnection(failure);
@@ -198,10 +223,13 @@ public final class RequestHandler {
   }
 
   private void sendOutcome(
-      long requestId, long sequence, Outcome outcome, BatchClock.@Nullable IssuedToken token) {
+      long requestId,
+      long sequence,
+      Outcome outcome,
+      BiConsumer<Outcome.Answered, ProtoOutput> answerEncoder,
+      BatchClock.@Nullable IssuedToken token) {
     if (outcome instanceof Outcome.Answered answer && hasCapacity(answer)) {
-      sink.addEncoded(
-          requestId, answer, token == null ? AnswerEncoder::encodeAnswer : token::encodeAnswer);
+      sink.addEncoded(requestId, answer, answerEncoder);
     } else if (outcome instanceof Outcome.Written written) {
       sink.addEncoded(requestId, written, AnswerEncoder::encodeWriteResult);
     } else {

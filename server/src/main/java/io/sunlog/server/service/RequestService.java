@@ -97,6 +97,11 @@ public final class RequestService {
     return overloadedResponse;
   }
 
+  /** See {@link SunlogNode#measureStalenessMillis}. */
+  int measureStalenessMillis(int maxMillis) {
+    return node.measureStalenessMillis(maxMillis);
+  }
+
   BatchClock createClock(RequestBatch batch) {
     return new BatchClock(node, batch);
   }

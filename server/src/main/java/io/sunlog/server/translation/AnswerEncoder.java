@@ -19,6 +19,8 @@ public final class AnswerEncoder {
     }
   }
 
+  private static final String STALE = "stale";
+
   private AnswerEncoder() {}
 
   public static Response.Builder translateAnswer(Outcome.Answered answer) {
@@ -29,6 +31,18 @@ public final class AnswerEncoder {
   /** Writes the fields of {@link #translateAnswer}. */
   public static void encodeAnswer(Outcome.Answered answer, ProtoOutput output) {
     output.writeBytes(Response.READ_STRATEGY_FIELD_NUMBER, getStrategyName(answer));
+    ResultEncoder.writeResult(output, answer.index(), answer.result(), answer.logTimeMillis());
+  }
+
+  /** Marks {@code response} as the answer to a stale read. */
+  public static Response.Builder addStaleness(Response.Builder response, int stalenessMillis) {
+    return response.setReadStrategy(STALE).setStalenessMs(stalenessMillis);
+  }
+
+  /** Writes the fields of {@link #translateAnswer} and {@link #addStaleness}. */
+  public static void encodeStaleAnswer(
+      Outcome.Answered answer, int stalenessMillis, ProtoOutput output) {
+    output.writeFields(addStaleness(Response.newBuilder(), stalenessMillis).build());
     ResultEncoder.writeResult(output, answer.index(), answer.result(), answer.logTimeMillis());
   }
 

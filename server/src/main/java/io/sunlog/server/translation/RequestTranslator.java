@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Response;
@@ -32,6 +33,7 @@ public final class RequestTranslator {
       return new Request.IssueClientId();
     }
     if (!WriteIdentity.isWrite(request)) {
+      Limits.checkRange("max_staleness_ms", StalenessField.readFrom(request), 0, Integer.MAX_VALUE);
       return new Request.Read(QueryCodec.encodeQuery(QueryTranslator.parseQuery(request)));
     }
     WriteId id = parseWriteId(WriteIdentity.readFrom(request));

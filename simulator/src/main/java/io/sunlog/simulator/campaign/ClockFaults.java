@@ -34,12 +34,15 @@ final class ClockFaults {
   private final FaultScheduler scheduler;
   private final NetworkFaults networkFaults;
   private final int replicaCount;
+  private final boolean stopsClocks;
 
   ClockFaults(
       SimulatedCluster cluster,
       RandomChoices choices,
       FaultScheduler scheduler,
-      NetworkFaults networkFaults) {
+      NetworkFaults networkFaults,
+      boolean stopsClocks) {
+    this.stopsClocks = stopsClocks;
     this.cluster = cluster;
     this.choices = choices;
     this.scheduler = scheduler;
@@ -122,7 +125,7 @@ final class ClockFaults {
   }
 
   private void suspendReplicas(int targets, Duration duration) {
-    boolean stopsAllClocks = choices.drawBoolean(0.8);
+    boolean stopsAllClocks = choices.drawBoolean(0.8) && stopsClocks;
     for (SimulatedReplica replica : getReplicas(targets)) {
       if (stopsAllClocks && mayFreeze(replica)) {
         replica.freezeMachine();

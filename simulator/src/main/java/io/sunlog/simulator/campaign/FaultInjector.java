@@ -39,7 +39,8 @@ final class FaultInjector {
     scheduler = new FaultScheduler(cluster, choices);
     network = new NetworkFaults(cluster, choices, scheduler);
     machines = new MachineFaults(cluster, choices, profile, scheduler);
-    clocks = new ClockFaults(cluster, choices, scheduler, network);
+    clocks =
+        new ClockFaults(cluster, choices, scheduler, network, profile != FaultProfile.STALE_READS);
     if (profile == FaultProfile.ROLLBACKS) {
       faults.addAll(listRollbackFaults());
     } else {

@@ -6,5 +6,7 @@ public enum FaultProfile {
   STANDARD,
 
   /** Every third fault is a rollback to a recent copy, among crashes, pauses and partitions. */
-  ROLLBACKS
+  ROLLBACKS,
+  /** The standard faults, except stopped clocks, and reads that accept staleness. */
+  STALE_READS
 }

@@ -96,6 +96,9 @@ public final class Simulation {
   private static LivenessCheck runThroughResumption(
       SimulatedCluster cluster, RandomChoices choices, FaultProfile profile, boolean withLoad) {
     Workload workload = new Workload(cluster, choices.split());
+    if (profile == FaultProfile.STALE_READS) {
+      workload.addStaleReads();
+    }
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {
       cluster.runFor(Duration.ofMillis(2500));

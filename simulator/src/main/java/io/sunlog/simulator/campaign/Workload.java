@@ -1,5 +1,6 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -31,6 +32,7 @@ final class Workload {
   private boolean stopped;
   private boolean paused;
   private boolean createsSessions = true;
+  private boolean sendsStaleReads;
 
   Workload(SimulatedCluster cluster, RandomChoices choices) {
     this.cluster = cluster;
@@ -63,6 +65,11 @@ final class Workload {
           }
         });
     cluster.scheduleAction(Duration.ZERO, this::sendNextRequest);
+  }
+
+  void addStaleReads() {
+    sendsStaleReads = true;
+    cluster.enableStaleReads();
   }
 
   void pauseClients() {
@@ -144,7 +151,13 @@ final class Workload {
             : choices.drawElement(holders);
     SimulatedCaller caller =
         choices.drawBoolean(0.7) ? cluster.getDefaultCaller() : choices.drawElement(callers);
-    Call call = cluster.submitRequest(caller, gateway, read);
+    int maxStalenessMillis =
+        sendsStaleReads && choices.drawBoolean(0.7) ? choices.drawLogUniform(10, 30_000) : 0;
+    Call call =
+        cluster.submitRequest(
+            caller,
+            gateway,
+            maxStalenessMillis == 0 ? read : StalenessField.applyTo(read, maxStalenessMillis));
     call.setCallback(
         () -> {
           if (!stopped && call.isOk() && choices.drawBoolean(0.2)) {

@@ -16,6 +16,10 @@ final class Environment {
   private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   final ClusterBuilder options;
+
+  /** Whether the replicas bound the age of their states, as a node always does. */
+  boolean staleReadsEnabled;
+
   final Membership membership;
   final SplittableRandom random;
   final Scheduler scheduler = new Scheduler();

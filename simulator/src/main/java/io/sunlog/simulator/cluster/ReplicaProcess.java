@@ -16,6 +16,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.read.StaleReads;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.state.context.Effects;
 import io.sunlog.core.state.context.ProtocolEvent;
@@ -142,6 +143,15 @@ final class ReplicaProcess implements Effects {
         () -> receiver.accept(replica.getTime().createToken(bootId, readClocks().rawNanos())));
   }
 
+  /** A paused process measures nothing, so its read is linearizable. */
+  int measureStalenessMillis(int maxMillis) {
+    return paused
+        ? StaleReads.TOO_STALE
+        : replica
+            .getStaleReads()
+            .measureStalenessMillis(maxMillis, replica.getTime().advanceTo(readClocks()));
+  }
+
   boolean isPaused() {
     return paused;
   }
@@ -212,7 +222,7 @@ final class ReplicaProcess implements Effects {
    */
   void submitRequest(Request request, Consumer<Outcome> callback) {
     Consumer<Outcome> checkAnswer =
-        request instanceof Request.Read read
+        request instanceof Request.Read read && !read.stale()
             ? environment.logs.getReads().createCheck(self, read.query())
             : _ -> {};
     Consumer<Outcome> deliverOutcome =
@@ -349,6 +359,9 @@ final class ReplicaProcess implements Effects {
   }
 
   private void runTick() {
+    if (environment.staleReadsEnabled) {
+      replica.getStaleReads().enableBarriers();
+    }
     storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedFeedIndex));
     storage.setFeedDemands(replica.getFeedDemands());
     storage.setFeedRetentionIndex(replica.getRetentionIndex());

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.cluster;
 
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.v1.Response;
 import io.sunlog.checker.CheckOptions;
 import io.sunlog.checker.CheckResult;
@@ -18,10 +19,12 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.read.StaleReads;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.server.translation.AnswerEncoder;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.simulator.invariant.Coverage;
@@ -261,7 +264,17 @@ public final class SimulatedCluster {
 
   /** Submits an inventory request of {@code caller}, and records it in the history. */
   public Call submitRequest(SimulatedCaller caller, int gateway, io.sunlog.api.v1.Request request) {
-    Call call = sendRequest(caller, gateway, translator.translateRequest(request));
+    Request translated = translator.translateRequest(request);
+    ReplicaProcess process = replicas.get(gateway).getProcess();
+    int maxStalenessMillis = StalenessField.readFrom(request);
+    int stalenessMillis =
+        maxStalenessMillis == 0 || process == null
+            ? StaleReads.TOO_STALE
+            : process.measureStalenessMillis(maxStalenessMillis);
+    Call call =
+        process != null && translated instanceof Request.Read read && stalenessMillis >= 0
+            ? sendStaleRead(process, read.query(), stalenessMillis)
+            : sendRequest(caller, gateway, translated);
     history.add(new RecordedCall(request, call));
     return call;
   }
@@ -286,6 +299,26 @@ public final class SimulatedCluster {
   /** Submits a request outside the history, such as {@link Request.MoveLeader}. */
   public Call submitRequest(int gateway, Request request) {
     return sendRequest(defaultCaller, gateway, request);
+  }
+
+  /** Makes the replicas answer reads with {@code max_staleness_ms}, from their next tick on. */
+  public void enableStaleReads() {
+    environment.staleReadsEnabled = true;
+  }
+
+  private Call sendStaleRead(ReplicaProcess process, byte[] query, int stalenessMillis) {
+    Call call = new Call(getNowNanos());
+    Request read = new Request.Read(query, null, true);
+    process.submitRequest(
+        read,
+        outcome -> {
+          Response.Builder response = translator.translateOutcome(read, outcome);
+          if (outcome instanceof Outcome.Answered) {
+            AnswerEncoder.addStaleness(response, stalenessMillis);
+          }
+          call.complete(outcome, response.build(), getNowNanos());
+        });
+    return call;
   }
 
   private Call sendRequest(SimulatedCaller caller, int gateway, Request request) {

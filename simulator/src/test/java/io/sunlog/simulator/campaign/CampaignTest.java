@@ -31,6 +31,20 @@ class CampaignTest {
   }
 
   @Test
+  void findsNoViolationWithStaleReads() throws Exception {
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            1,
+            40,
+            2,
+            seed ->
+                Simulation.runSeed(
+                    seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.STALE_READS, null));
+
+    assertThat(summary.failures()).isEmpty();
+  }
+
+  @Test
   void findsNoViolationWithFrequentRollbacks() throws Exception {
     Campaign.Summary summary =
         Campaign.runSeeds(

@@ -26,8 +26,17 @@ public sealed interface Request {
     @Nullable CallerTime callerTime();
   }
 
-  /** Executes a linearizable query. Gives {@link Outcome.Answered}. */
-  record Read(byte[] query, @Nullable CallerTime callerTime) implements ReadRequest {
+  /**
+   * Executes a query. Gives {@link Outcome.Answered}.
+   *
+   * @param stale whether the caller has measured the age of this replica's state, and accepts it.
+   *     The answer then names the strategy that bounds that age. Any other read is linearizable
+   */
+  record Read(byte[] query, @Nullable CallerTime callerTime, boolean stale) implements ReadRequest {
+    public Read(byte[] query, @Nullable CallerTime callerTime) {
+      this(query, callerTime, false);
+    }
+
     public Read(byte[] query) {
       this(query, null);
     }
