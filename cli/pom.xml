@@ -63,6 +63,15 @@
 
   <build>
     <finalName>sunlog-cli</finalName>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../examples/seat-map</directory>
+        <targetPath>io/sunlog/cli/seat-map</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

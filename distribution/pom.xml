@@ -12,7 +12,7 @@
 
   <properties>
     <!-- jdk.jcmd and jdk.jfr are for diagnosing a running replica. -->
-    <runtime.modules>java.desktop,java.instrument,java.logging,java.naming,java.net.http,java.sql,java.xml,jdk.attach,jdk.jcmd,jdk.jfr,jdk.management,jdk.unsupported</runtime.modules>
+    <runtime.modules>java.desktop,java.instrument,java.logging,java.naming,java.net.http,java.sql,java.xml,jdk.attach,jdk.httpserver,jdk.jcmd,jdk.jfr,jdk.management,jdk.unsupported</runtime.modules>
   </properties>
 
   <dependencies>

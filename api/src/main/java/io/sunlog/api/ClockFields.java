@@ -35,7 +35,11 @@ public record ClockFields(String token, long elapsedMillis) {
 
   /** Returns whether {@code request} is a read of the inventory, which can have these fields. */
   public static boolean isInventoryRead(Request request) {
-    return READS.containsKey(request.getOperationCase());
+    return isInventoryRead(request.getOperationCase());
+  }
+
+  public static boolean isInventoryRead(OperationCase operation) {
+    return READS.containsKey(operation);
   }
 
   /**

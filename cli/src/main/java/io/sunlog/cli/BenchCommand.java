@@ -103,6 +103,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Spread the load over about N connections. Default: as few as the API needs.")
   private @Nullable Integer connectionCount;
 
+  @Option(
+      names = "--watchers",
+      paramLabel = "N",
+      description =
+          "Attach N seat streams to the first event, and check their delay and their maps.")
+  private int watcherCount;
+
   @Option(names = "--seed", paramLabel = "N", description = "Replace the workload's seed.")
   private @Nullable Long seed;
 
@@ -159,6 +166,9 @@ public final class BenchCommand implements Callable<Integer> {
     baseline = findBaseline();
     validateOptions();
     Workload workload = WorkloadReader.readFile(workloadFile);
+    requireUsage(
+        watcherCount == 0 || !workload.eventGroups().isEmpty(),
+        "--watchers needs a workload with events");
     Workload seeded = seed == null ? workload : workload.withSeed(seed);
     try {
       if (region != null && startEpochSeconds != null) {
@@ -213,7 +223,8 @@ public final class BenchCommand implements Callable<Integer> {
             warmUpSeconds,
             settings,
             LIVE_INTERVAL_SECONDS,
-            baseline);
+            baseline,
+            watcherCount);
     return new BenchRunner(options, outputPath, this::printProgress);
   }
 
@@ -250,6 +261,13 @@ public final class BenchCommand implements Callable<Integer> {
     requireRange("--time-scale", timeScale, 0.001, 1000);
     requireRange("--rate-scale", rateScale, 0.0001, 1000);
     requireRange("--warm-up", warmUpSeconds, 0, 600);
+    requireRange("--watchers", watcherCount, 0, 1_000_000);
+    requireUsage(
+        watcherCount == 0
+            || (baseline == null
+                && region == null
+                && (endpoints.isEmpty() || transport == Transport.HTTP)),
+        "--watchers excludes --region and another --target, and with --endpoints needs --api http");
     if (connectionCount != null) {
       requireRange("--connections", connectionCount, 1, 1_000_000);
     }

@@ -8,11 +8,13 @@ import io.sunlog.bench.report.Summary;
 import io.sunlog.bench.run.OutputDirectory;
 import io.sunlog.bench.run.TemporaryCluster;
 import io.sunlog.bench.topology.Topology;
+import io.sunlog.server.security.CorsOrigins;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,7 +29,9 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
   /** Bounds the disk use while the sales repeat. */
-  private static final Map<String, String> SETTINGS = Map.of("log_retention", "32MiB");
+  private static final String LOG_RETENTION = "32MiB";
+
+  private static final String WATCHED_EVENT_ID = "tokyo-sale-0";
 
   @Spec private CommandSpec spec;
 
@@ -48,8 +52,8 @@ public final class DemoCommand implements Callable<Integer> {
     try (ShutdownGuard guard = new ShutdownGuard();
         OutputDirectory output = OutputDirectory.open(Files.createTempDirectory("sunlog-demo-"))) {
       Path directory = output.getPath();
-      try {
-        runDemo(output);
+      try (SeatMapSite site = new SeatMapSite()) {
+        runDemo(output, site);
       } catch (InterruptedException | IOException | RuntimeException failure) {
         if (!guard.isShuttingDown()) {
           throw new IOException(
@@ -67,20 +71,30 @@ public final class DemoCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void runDemo(OutputDirectory output) throws IOException, InterruptedException {
+  private void runDemo(OutputDirectory output, SeatMapSite site)
+      throws IOException, InterruptedException {
     Topology topology = Topology.loadDefault();
+    Map<String, String> settings =
+        Map.of("log_retention", LOG_RETENTION, CorsOrigins.KEY, site.getOrigin());
     try (TemporaryCluster temporary =
         new TemporaryCluster(
-            new ClusterOptions(output.getClusterDirectory(), topology, basePort, SETTINGS))) {
+            new ClusterOptions(output.getClusterDirectory(), topology, basePort, settings))) {
       printLine(
           "starting %d replicas in %s, with simulated distances"
               .formatted(topology.replicas().size(), String.join(", ", topology.getRegions())));
       LocalCluster cluster = temporary.startCluster();
       String url = cluster.getDirectEndpoints().getFirst().http();
-      printLine("\nWatch it live: " + url + "/\n");
-      try (DemoSales sales = new DemoSales(cluster, output, SETTINGS)) {
+      Consumer<String> printSeatMapUrl =
+          eventPrefix ->
+              printLine(
+                  "The seat map: "
+                      + site.formatUrl(eventPrefix + WATCHED_EVENT_ID, cluster.getDirectEndpoints())
+                      + "\n");
+      printLine("\nWatch it live: " + url + "/");
+      printSeatMapUrl.accept("");
+      try (DemoSales sales = new DemoSales(cluster, output, settings)) {
         try {
-          runSales(sales, output, url);
+          runSales(sales, output, url, printSeatMapUrl);
         } finally {
           anomaly = sales.findAnomaly();
         }
@@ -88,7 +102,8 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private void runSales(DemoSales sales, OutputDirectory output, String url)
+  private void runSales(
+      DemoSales sales, OutputDirectory output, String url, Consumer<String> printSeatMapUrl)
       throws IOException, InterruptedException {
     Report report = sales.runFirstSales(this::printLine);
     printLine("\n" + Summary.formatDemoText(report));
@@ -105,7 +120,7 @@ public final class DemoCommand implements Callable<Integer> {
     printLine("  curl " + url + "/v1/events/tokyo-sale-0/seats/0");
     printLine("  file://" + output.getPath().resolve(ReportFiles.HTML_FILE_NAME) + "\n");
     while (true) {
-      report = sales.repeatSales();
+      report = sales.repeatSales(printSeatMapUrl);
       ReportOutput.requireNoErrors(report.errors());
       printLine(
           "%,d more operations: linearizable, %d unknown; %d leader moves"

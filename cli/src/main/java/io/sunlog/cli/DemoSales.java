@@ -57,11 +57,14 @@ final class DemoSales implements AutoCloseable {
       throw new IOException("no replica is ready after " + READY_TIMEOUT.toSeconds() + " s");
     }
     initialTerm = getHighestTerm();
-    return runWorkload(workload, /* fresh= */ true, progress);
+    return runWorkload(workload, /* fresh= */ true, progress, _ -> {});
   }
 
-  /** Runs the sales again, on events that it then deletes, and replaces the history and report. */
-  Report repeatSales() throws IOException, InterruptedException {
+  /**
+   * Runs the sales again, on events that it then deletes, and replaces the history and report.
+   * {@code prefixListener} gets the prefix of their ids at the start.
+   */
+  Report repeatSales(Consumer<String> prefixListener) throws IOException, InterruptedException {
     OutputDirectory.deleteTree(output.getHistoryDirectory());
     repeatedRunCount++;
     Workload repeated =
@@ -74,7 +77,7 @@ final class DemoSales implements AutoCloseable {
             workload.orders(),
             workload.phases().subList(1, workload.phases().size()),
             List.of());
-    Report report = runWorkload(repeated, /* fresh= */ false, _ -> {});
+    Report report = runWorkload(repeated, /* fresh= */ false, _ -> {}, prefixListener);
     if (report.errors().isEmpty()) {
       deleteEvents(report.parameters().eventPrefix());
     }
@@ -103,7 +106,8 @@ final class DemoSales implements AutoCloseable {
         .orElse(0);
   }
 
-  private Report runWorkload(Workload selected, boolean fresh, Consumer<String> progress)
+  private Report runWorkload(
+      Workload selected, boolean fresh, Consumer<String> progress, Consumer<String> prefixListener)
       throws IOException, InterruptedException {
     double maxRate = RATE_PER_CORE * Runtime.getRuntime().availableProcessors();
     double rateScale = Math.min(1, maxRate / selected.phases().getLast().rate());
@@ -123,6 +127,7 @@ final class DemoSales implements AutoCloseable {
             null);
     Topology topology = cluster.getTopology();
     Benchmark benchmark = new Benchmark(options, output, topology.getRegions(), topology, progress);
+    benchmark.setPrefixListener(prefixListener);
     Report report =
         benchmark.createReport(
             benchmark.measureCluster(TargetCluster.createLocal(cluster, fresh, Transport.STREAM)));

@@ -64,6 +64,10 @@ final class RawHttpClient implements AutoCloseable {
     socket.shutdownOutput();
   }
 
+  String readRemainingText() throws IOException {
+    return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+  }
+
   boolean isAtEndOfInput() throws IOException {
     return input.read() < 0;
   }

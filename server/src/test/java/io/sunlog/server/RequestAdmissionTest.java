@@ -92,6 +92,56 @@ class RequestAdmissionTest {
   }
 
   @Test
+  void removalOfATokenEndsItsSeatStream() throws Exception {
+    RawHttpClient client = fixture.connectHttp();
+    client.sendText(
+        RawHttpClient.formatRequest("GET", "/v1/events/e/seats/stream?access_token=" + TOKEN, ""));
+    // The barrier and the read of the seats.
+    fixture.answerRequests(2, AdapterFixture.createSeatRange(1));
+    assertThat(client.readAnswer().status()).isEqualTo(200);
+
+    replaceTokens("other", Role.READ, TokenGrant.UNLIMITED_RATE);
+    fixture.answerRequests(1, AdapterFixture.createSeatRange(1));
+
+    assertThat(client.readRemainingText()).contains("event: snapshot", "event: end", "revoked");
+  }
+
+  @Test
+  void tokenInAUrlMayHaveOnlyTheReadRole() throws Exception {
+    replaceTokens(TOKEN, Role.WRITE, TokenGrant.UNLIMITED_RATE);
+
+    assertThat(
+            fixture
+                .connectHttp()
+                .sendGet("/v1/events/e/seats/stream?access_token=" + TOKEN)
+                .status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void staleReadOfABatchIsNotRefusedForLackOfACredit() throws Exception {
+    var call = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(TOKEN)).execute();
+    RequestBatch.Builder batch = RequestBatch.newBuilder();
+    batch
+        .addRequestsBuilder()
+        .setRequestId(1)
+        .getGetSeatRangeBuilder()
+        .setEventId("e")
+        .setCount(13);
+    batch
+        .addRequestsBuilder()
+        .setRequestId(2)
+        .getGetSeatRangeBuilder()
+        .setEventId("e")
+        .setMaxStalenessMs(1);
+    call.write(batch.build());
+
+    assertThat(call.read().getResponses(0).getReason()).isEqualTo("overloaded");
+    fixture.answerRequests(1, AdapterFixture.createSeatRange(1));
+    assertThat(call.read().getResponses(0).hasSeatRange()).isTrue();
+  }
+
+  @Test
   void connectionsWithoutATokenGiveWayToThoseWithOne() throws Exception {
     List<RawHttpClient> anonymousClients = new ArrayList<>();
     while (anonymousClients.size() < MAX_CONNECTIONS) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the change feed into the history and the timeline, failing over between replicas. */
@@ -20,6 +21,7 @@ public final class FeedRecorder implements Closeable {
   private final Timeline timeline;
   private final HistoryWriter<LogEntry> writer;
   private final Thread thread;
+  private volatile Consumer<LogEntry> listener = _ -> {};
   private volatile long nextIndex;
   private volatile boolean closed;
   private volatile String outageSuffix = "";
@@ -41,6 +43,11 @@ public final class FeedRecorder implements Closeable {
         new FeedRecorder(options, timeline, HistoryWriter.createFeed(historyDirectory), firstIndex);
     recorder.thread.start();
     return recorder;
+  }
+
+  /** Passes the further entries to {@code newListener} too, on the recorder's thread. */
+  public void setListener(Consumer<LogEntry> newListener) {
+    listener = newListener;
   }
 
   /** Waits until {@code index} is recorded, for as long as the feed advances in each timeout. */
@@ -85,6 +92,7 @@ public final class FeedRecorder implements Closeable {
       while (!closed) {
         List<LogEntry> entries = pollEntries(feed);
         entries.forEach(writer::append);
+        entries.forEach(listener);
         timeline.recordEntries(entries, System.nanoTime());
         nextIndex = feed.getNextIndex();
       }

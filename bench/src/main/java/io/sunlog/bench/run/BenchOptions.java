@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the settings with which the cluster was started
  * @param liveIntervalSeconds the time between two lines of live figures
  * @param baseline the measured system, or null for sunlog
+ * @param watcherCount the number of seat streams of the first event
  */
 public record BenchOptions(
     String workloadName,
@@ -29,7 +30,38 @@ public record BenchOptions(
     double warmUpSeconds,
     Map<String, String> settings,
     int liveIntervalSeconds,
-    @Nullable Baseline baseline) {
+    @Nullable Baseline baseline,
+    int watcherCount) {
+  /** Creates the options of a run without watchers. */
+  public BenchOptions(
+      String workloadName,
+      String clusterName,
+      Workload workload,
+      double timeScale,
+      double rateScale,
+      Transport transport,
+      boolean clockTokens,
+      int connectionCount,
+      double warmUpSeconds,
+      Map<String, String> settings,
+      int liveIntervalSeconds,
+      @Nullable Baseline baseline) {
+    this(
+        workloadName,
+        clusterName,
+        workload,
+        timeScale,
+        rateScale,
+        transport,
+        clockTokens,
+        connectionCount,
+        warmUpSeconds,
+        settings,
+        liveIntervalSeconds,
+        baseline,
+        0);
+  }
+
   boolean hasChangeFeed() {
     return baseline == null || baseline.hasChangeFeed();
   }

@@ -26,6 +26,7 @@ public final class Benchmark {
   private final @Nullable LeaderPlan leaderPlan;
   private final List<String> clusterRegions;
   private String eventPrefix = "";
+  private Consumer<String> prefixListener = _ -> {};
 
   /**
    * Scales and validates the workload, so that an error is found before a cluster is started.
@@ -70,6 +71,11 @@ public final class Benchmark {
       throw new IllegalArgumentException(
           options.workloadName() + " has faults, which need a local cluster, not --endpoints");
     }
+  }
+
+  /** Sets the receiver of the prefix of the event ids, which is known when a run starts. */
+  public void setPrefixListener(Consumer<String> listener) {
+    prefixListener = listener;
   }
 
   /** Loads the cluster and records the history. The cluster can be stopped afterwards. */
@@ -128,6 +134,7 @@ public final class Benchmark {
         new LoadRun(
             options, workload, target, leaderPlan, start, output.getHistoryDirectory(), progress);
     eventPrefix = run.getEventPrefix();
+    prefixListener.accept(eventPrefix);
     return run;
   }
 

@@ -12,12 +12,15 @@ import io.sunlog.bench.monitor.StatusMonitor;
 import io.sunlog.bench.monitor.Timeline;
 import io.sunlog.bench.report.Measurements;
 import io.sunlog.bench.statistics.PhaseStatistics;
+import io.sunlog.bench.watch.WatcherReport;
+import io.sunlog.bench.watch.Watchers;
 import io.sunlog.bench.workload.Announcement;
 import io.sunlog.bench.workload.Phase;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.WarmUp;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.client.ClientOptions;
+import io.sunlog.client.SunlogClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,7 +46,8 @@ final class LoadRun {
       Timeline timeline,
       @Nullable FeedRecorder feed,
       Baseline.@Nullable CpuMeter cpuMeter,
-      @Nullable LeaderOperator operator) {}
+      @Nullable LeaderOperator operator,
+      @Nullable Watchers watchers) {}
 
   private final BenchOptions options;
   private final Workload workload;
@@ -121,9 +125,17 @@ final class LoadRun {
                     target.credentials(),
                     RegionalStart.measureEpochOffsetNanos());
             LoadGenerator load = prepareLoad(clients, socketLimit);
-            Baseline.CpuMeter cpuMeter = openCpuMeter(target.local())) {
+            Baseline.CpuMeter cpuMeter = openCpuMeter(target.local());
+            Watchers watchers = createWatchers()) {
+          if (watchers != null && feed != null) {
+            progress.accept("attaching " + options.watcherCount() + " watchers");
+            feed.setListener(watchers::recordEntry);
+            watchers.attachWatchers(target.getHttpAddresses(), target.credentials(), socketLimit);
+          }
           return runLoad(
-              load, target.local(), new Observers(monitor, timeline, feed, cpuMeter, operator));
+              load,
+              target.local(),
+              new Observers(monitor, timeline, feed, cpuMeter, operator, watchers));
         }
       }
     }
@@ -157,12 +169,30 @@ final class LoadRun {
 
   private FeedRecorder startFeedRecorder(Timeline timeline, ReplicaStatus leader)
       throws IOException {
-    ClientOptions feedOptions =
-        new ClientOptions(target.monitorAddresses())
-            .setTransport(target.monitorTransport())
-            .setCredentials(target.credentials());
     long firstIndex = target.fresh() ? 1 : leader.getCommitIndex() + 1;
-    return FeedRecorder.start(feedOptions, timeline, historyDirectory, firstIndex);
+    return FeedRecorder.start(createMonitorOptions(), timeline, historyDirectory, firstIndex);
+  }
+
+  private ClientOptions createMonitorOptions() {
+    return new ClientOptions(target.monitorAddresses())
+        .setTransport(target.monitorTransport())
+        .setCredentials(target.credentials());
+  }
+
+  private @Nullable Watchers createWatchers() {
+    return options.watcherCount() == 0
+        ? null
+        : new Watchers(
+            eventPrefix + workload.eventGroups().getFirst().name() + "-0", options.watcherCount());
+  }
+
+  private List<String> finishWatchers(Watchers watchers) throws IOException, InterruptedException {
+    try (SunlogClient client = SunlogClient.connect(createMonitorOptions())) {
+      WatcherReport report = watchers.compareMaps(client.getInventory());
+      report.writeFile(historyDirectory.resolveSibling(OutputDirectory.WATCHERS_FILE_NAME));
+      progress.accept(report.formatText());
+    }
+    return watchers.getErrors();
   }
 
   /** Returns whether this process creates the events, records the feed and acts as the operator. */
@@ -270,6 +300,9 @@ final class LoadRun {
     try {
       if (isCoordinator()) {
         awaitRecovery(monitor, observers.feed(), load.getHighestIndex());
+      }
+      if (observers.watchers() != null) {
+        errors.addAll(finishWatchers(observers.watchers()));
       }
     } catch (IOException failure) {
       errors.add(String.valueOf(failure.getMessage()));

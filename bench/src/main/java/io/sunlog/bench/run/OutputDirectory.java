@@ -17,6 +17,8 @@ public final class OutputDirectory implements Closeable {
   /** Also marks the directory as one whose results a later run may replace. */
   private static final String LOCK_FILE_NAME = ".sunlog-bench";
 
+  static final String WATCHERS_FILE_NAME = "watchers.json";
+
   private final Path path;
   private final FileChannel lockFile;
 
@@ -34,6 +36,7 @@ public final class OutputDirectory implements Closeable {
             "history",
             "cluster",
             RegionalPart.FILE_NAME,
+            WATCHERS_FILE_NAME,
             ReportFiles.JSON_FILE_NAME,
             ReportFiles.HTML_FILE_NAME)) {
       if (Files.exists(path.resolve(name)) && !Files.exists(lockPath)) {
@@ -90,6 +93,7 @@ public final class OutputDirectory implements Closeable {
   public void deleteResults() throws IOException {
     deleteTree(getHistoryDirectory());
     Files.deleteIfExists(path.resolve(RegionalPart.FILE_NAME));
+    Files.deleteIfExists(path.resolve(WATCHERS_FILE_NAME));
     Files.deleteIfExists(path.resolve(ReportFiles.JSON_FILE_NAME));
     Files.deleteIfExists(path.resolve(ReportFiles.HTML_FILE_NAME));
   }

@@ -51,6 +51,13 @@ public record TargetCluster(
         cluster, fresh, routes, direct, Transport.STREAM, cluster.readCredentials());
   }
 
+  /** Returns the replicas' HTTP addresses. A remote cluster has them only with that transport. */
+  List<String> getHttpAddresses() throws IOException {
+    return local == null
+        ? monitorAddresses
+        : local.getDirectEndpoints().stream().map(Endpoint::http).toList();
+  }
+
   /** Returns this cluster as a load process in {@code region} sees it: with all replicas. */
   TargetCluster selectRegion(String region) {
     Route own = Objects.requireNonNull(routes.get(region), region);

@@ -363,7 +363,7 @@ public final class Gateway {
   /** The first outcome is representative: {@code results} come from one entry, round or timeout. */
   private void recordResults(PendingBatch batch, ResultBatch results) {
     // An answer from the local state shows nothing about the route, or about the queues of rounds.
-    if (batch instanceof PendingQueryBatch queries && queries.stale && batch.attemptCount == 0) {
+    if (batch.stale && batch.attemptCount == 0) {
       return;
     }
     Outcome outcome = results.getOutcome(0);
@@ -401,7 +401,11 @@ public final class Gateway {
 
   private void removeBatch(PendingBatch batch) {
     batchesById.remove(batch.id);
-    intake.credits.releaseCredits(batch);
+    if (batch.stale) {
+      intake.staleReadLimit.removeBatch(batch);
+    } else {
+      intake.credits.releaseCredits(batch);
+    }
     if (batch.proxyOrigin != null) {
       proxyOrigins.remove(batch.proxyOrigin);
     }

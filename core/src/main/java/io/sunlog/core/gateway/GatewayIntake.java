@@ -22,6 +22,7 @@ public final class GatewayIntake {
   final Credits credits;
   final LoadMeter loadMeter;
   final ScopeMeter scopeMeter;
+  final StaleReadLimit staleReadLimit = new StaleReadLimit();
 
   /** The size of the results in all {@link ResultDispatcher}s. */
   final ByteCounter queuedResultBytes = new ByteCounter();

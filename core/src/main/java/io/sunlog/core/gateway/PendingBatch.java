@@ -38,6 +38,9 @@ public abstract sealed class PendingBatch implements ResultSink
   /** Whether this replica has started to execute the batch itself. */
   boolean startedLocally;
 
+  /** Whether it has {@link io.sunlog.core.model.request.Request.Read#stale} reads. */
+  boolean stale;
+
   /** The number of outcomes that the protocol thread has seen. */
   int outcomeCount;
 

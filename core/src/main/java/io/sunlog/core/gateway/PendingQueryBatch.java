@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class PendingQueryBatch extends PendingBatch {
   final QueryBatch queries;
 
-  /** See {@link io.sunlog.core.model.request.Request.Read#stale}. */
-  boolean stale;
-
   PendingQueryBatch(
       QueryBatch.Builder builder, @Nullable CallerTime callerTime, ResultSink clientSink) {
     super(clientSink);

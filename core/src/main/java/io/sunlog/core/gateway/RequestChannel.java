@@ -85,7 +85,13 @@ public final class RequestChannel {
       return notEnabled;
     }
     scheduleFlush();
-    if ((request instanceof Request.Write && !intake.credits.admitsWrite(sizeBytes, openBytes))
+    if (request instanceof Request.Read read && read.stale()) {
+      if (!intake.staleReadLimit.admitsRead(openCount, openBytes)) {
+        recordCallerRefusal();
+        return OVERLOADED;
+      }
+    } else if ((request instanceof Request.Write
+            && !intake.credits.admitsWrite(sizeBytes, openBytes))
         || (!intake.credits.hasCredit(openCount, openBytes) && !claimReserveCredit(request))) {
       recordRefusal(request instanceof Request.Write);
       return OVERLOADED;
@@ -159,7 +165,11 @@ public final class RequestChannel {
   }
 
   private void submitBatch(PendingBatch batch) {
-    intake.credits.acquireCredits(batch);
+    if (batch.stale) {
+      intake.staleReadLimit.addBatch(batch);
+    } else {
+      intake.credits.acquireCredits(batch);
+    }
     host.submitBatch(batch);
   }
 

@@ -5,6 +5,8 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import io.sunlog.api.ClockFields;
+import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import java.io.IOException;
@@ -18,6 +20,10 @@ public final class EncodedRequests {
       (RequestBatch.REQUESTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final int REQUEST_ID_TAG =
       (Request.REQUEST_ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
+
+  /** Every read gives the field the same number. */
+  private static final int STALENESS_TAG =
+      (GetSeatRequest.MAX_STALENESS_MS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
 
   /** Later unknown fields are discarded: parsed, they take many times their size. */
   private static final int MAX_RETAINED_HEADER_BYTES = 1024;
@@ -109,6 +115,31 @@ public final class EncodedRequests {
   Request parseRequest(Slice slice) {
     try {
       return Request.parser().parseFrom(bytes, slice.offset(), slice.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns whether the request is a read with {@code max_staleness_ms}, without parsing it. */
+  boolean acceptsStaleness(Slice slice) {
+    if (!ClockFields.isInventoryRead(slice.operation())) {
+      return false;
+    }
+    try {
+      CodedInputStream input = CodedInputStream.newInstance(bytes, slice.offset(), slice.length());
+      int operationTag =
+          (slice.operation().getNumber() << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+      for (int tag = input.readTag(); tag != operationTag; tag = input.readTag()) {
+        input.skipField(tag);
+      }
+      input.pushLimit(input.readRawVarint32());
+      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+        if (tag == STALENESS_TAG) {
+          return true;
+        }
+        input.skipField(tag);
+      }
+      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -89,7 +89,8 @@ public final class RequestHandler {
       EncodedRequests.Slice slice = slices.next();
       if (batch.isTooLargeToParse(slice)) {
         sendResponse(slice.requestId(), ParsedSizeLimit.createRefusal());
-      } else if (admitOperation(slice.operation(), slice.requestId())) {
+      } else if (batch.acceptsStaleness(slice)
+          || admitOperation(slice.operation(), slice.requestId())) {
         executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock);
       }
       return true;
@@ -98,7 +99,9 @@ public final class RequestHandler {
 
   /** Gives the sink exactly one response. */
   public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
-    if (admitOperation(request.getOperationCase(), requestId)) {
+    // A stale read needs no credit. The submitter admits it, or its linearizable replacement.
+    if (StalenessField.readFrom(request) > 0
+        || admitOperation(request.getOperationCase(), requestId)) {
       executeRequest(
           caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
     }

@@ -12,6 +12,7 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,21 @@ class StaleReadTest extends Scenario {
     assertThat(answer.getSeat().getState()).isEqualTo(SeatState.SEAT_STATE_FREE);
     cluster.runFor(ofSeconds(6));
     assertThat(beyond.isOk()).isFalse();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void requestsThatWaitForALeaderDoNotCrowdOutAStaleRead() {
+    network.isolateReplicas(TOKYO_2);
+    cluster.runFor(ofSeconds(8));
+    List<Call> waiting = Stream.generate(() -> submitRead(TOKYO_2, SEAT)).limit(2000).toList();
+    cluster.runFor(ofMillis(50));
+
+    Call read = submitStaleRead(TOKYO_2, 60_000);
+    cluster.runFor(ofMillis(5));
+
+    assertThat(waiting.getLast().getResponse().getReason()).isEqualTo("overloaded");
+    assertThat(read.isOk()).isTrue();
     healAndCheckHistory();
   }
 
