@@ -12,6 +12,7 @@ import io.sunlog.server.monitoring.HealthChecks;
 import io.sunlog.server.monitoring.MetricsExporter;
 import io.sunlog.server.monitoring.ReadinessLogger;
 import io.sunlog.server.monitoring.TrafficHistory;
+import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class Monitoring implements AutoCloseable {
       SunlogNode node,
       ServerConfiguration configuration,
       TrafficHistory traffic,
+      StreamHub streams,
       Supplier<Map<String, String>> httpAddresses)
       throws IOException {
     addHealthCheck("/livez", () -> HealthChecks.checkLiveness(node));
@@ -55,7 +57,8 @@ final class Monitoring implements AutoCloseable {
                     path, new HttpResource(true, _ -> CompletableFuture.completedFuture(file))));
 
     ExplanationCache explanations = new ExplanationCache(node);
-    MetricsExporter metrics = new MetricsExporter(node, configuration.node(), explanations);
+    MetricsExporter metrics =
+        new MetricsExporter(node, configuration.node(), explanations, streams);
     resources.put(
         "/metrics",
         new HttpResource(

@@ -152,7 +152,9 @@ public final class SunlogServer implements AutoCloseable {
     } catch (IOException e) {
       throw describeListenFailure("listen.grpc", configuration.grpcAddress(), e);
     }
-    Monitoring monitoring = new Monitoring(node, configuration, traffic, watcher::getHttpAddresses);
+    Monitoring monitoring =
+        new Monitoring(
+            node, configuration, traffic, service.getStreamHub(), watcher::getHttpAddresses);
     stopActions.push(monitoring::close);
     HttpServer http;
     try {

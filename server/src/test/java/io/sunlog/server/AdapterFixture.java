@@ -47,7 +47,9 @@ final class AdapterFixture {
     RequestService service = new RequestService(node, configuration.node(), feed, network, traffic);
     ClientSecurity security = configuration.getClientSecurity();
     registerResource(new GrpcServer(configuration.grpcAddress(), service, network, security));
-    Monitoring monitoring = registerResource(new Monitoring(node, configuration, traffic, Map::of));
+    Monitoring monitoring =
+        registerResource(
+            new Monitoring(node, configuration, traffic, service.getStreamHub(), Map::of));
     registerResource(
         new HttpServer(
             configuration.httpAddress(), service, monitoring.getResources(), network, security));

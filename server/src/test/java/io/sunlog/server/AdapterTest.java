@@ -72,7 +72,9 @@ class AdapterTest {
     grpcServer =
         registerResource(
             new GrpcServer(configuration.grpcAddress(), service, network, ClientSecurity.NONE));
-    Monitoring monitoring = registerResource(new Monitoring(node, configuration, traffic, Map::of));
+    Monitoring monitoring =
+        registerResource(
+            new Monitoring(node, configuration, traffic, service.getStreamHub(), Map::of));
     httpServer =
         registerResource(
             new HttpServer(

@@ -13,6 +13,7 @@ import io.sunlog.controller.Explanation;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.server.stream.StreamHub;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,12 +29,17 @@ public final class MetricsExporter {
   private final SunlogNode node;
   private final NodeConfiguration configuration;
   private final ExplanationCache explanations;
+  private final StreamHub streams;
 
   /** Created by the first scrape, so that loading the library does not delay a restart. */
   private @Nullable PrometheusRegistry registry;
 
   public MetricsExporter(
-      SunlogNode node, NodeConfiguration configuration, ExplanationCache explanations) {
+      SunlogNode node,
+      NodeConfiguration configuration,
+      ExplanationCache explanations,
+      StreamHub streams) {
+    this.streams = streams;
     this.node = node;
     this.configuration = configuration;
     this.explanations = explanations;
@@ -71,6 +77,9 @@ public final class MetricsExporter {
                 "region", configuration.membership().getRegion(configuration.self())));
     ReplicaStatus status = node.getStatus();
     new ReplicaMetrics(node, configuration, status, metrics).writeMetrics();
+    metrics.addGauge("seat_streams", "Open seat streams.", streams.getWatcherCount());
+    metrics.addGauge(
+        "feed_streams", "Open streams of the change feed.", streams.getLogFollowerCount());
     Explanation explanation =
         status.role() == ReplicaStatus.Role.LEADER
             ? explanations.awaitFreshExplanation(EXPLANATION_TIMEOUT)
