@@ -99,6 +99,35 @@ identity-elections      3 1 3 0 0 NO_READS NONE                        none
 CASES
 }
 
+# As the first list. MAX_TERM counts the grants, and a variant replaces the reader
+list_grant_cases() {
+  sed 's/$/ grants.pml/' <<'CASES'
+grant-f-witnesses     3 1 1 4 1 DEFAULT  F_WITNESSES                 regionalReadIsFresh
+grant-one-omitted     3 1 1 4 1 DEFAULT  ONE_WITNESS_OMITTED         regionalReadIsFresh
+grant-old-reply       3 1 1 4 1 DEFAULT  EARLIER_CONFIRMATION        regionalReadIsFresh
+grant-later-term      3 1 1 4 1 DEFAULT  CONFIRMATION_IN_LATER_TERM  regionalReadIsFresh
+grant-later-start     3 1 1 4 1 DEFAULT  CONFIRMATION_BY_LATER_START regionalReadIsFresh
+grant-ended           3 1 1 4 1 DEFAULT  CONFIRMATION_OF_ENDED_GRANT regionalReadIsFresh
+grant-any-releaser    3 1 1 4 1 DEFAULT  RELEASE_BY_ANY_REPLICA      regionalReadIsFresh
+grant-early-release   3 1 1 4 1 DEFAULT  RELEASE_NEEDS_ENTRY         regionalReadIsFresh
+grant-lost-release    3 1 1 4 1 DEFAULT  SNAPSHOT_ENDS_RELEASES      regionalReadIsFresh
+grant-lost-intent     3 1 1 4 1 DEFAULT  SNAPSHOT_ENDS_INTENTS       regionalReadIsFresh
+grant-inactive        3 1 1 4 1 DEFAULT  READ_BEFORE_ACTIVATION      regionalReadIsFresh
+grant-bypass          3 1 1 4 1 DEFAULT  WRITE_BYPASSES_ACTIVE_GRANT regionalReadIsFresh
+grant-no-intents      3 1 1 4 1 DEFAULT  INTENTS_IGNORED             regionalReadIsFresh
+grant-intent-arrival  3 1 1 4 1 DEFAULT  INTENT_ENDS_ON_ARRIVAL      regionalReadIsFresh
+grant-intent-order    3 1 1 4 1 DEFAULT  INTENT_OUT_OF_ORDER         regionalReadIsFresh
+grant-other-release   3 1 2 6 0 ONE_TERM RELEASE_OF_OTHER_GRANT      regionalReadIsFresh
+grant-same-streams    3 1 1 4 0 REVERTS  REOPENED_STREAM_KEEPS_GRANT regionalReadIsFresh
+grant-running-lease   3 1 1 4 1 LEASES   LEASE_OUTLASTS_REVOCATION   regionalReadIsFresh
+grant-expiry-only     3 1 1 4 1 LEASES   EXPIRY_WITHOUT_RELEASE      regionalReadIsFresh
+grant-restarts        3 1 1 5 1 LEASES   NONE                        none
+grant-three-witnesses 5 2 1 4 1 DEFAULT  NONE                        none
+grant-several         3 1 2 6 0 ONE_TERM NONE                        none
+grant-reverts         3 1 1 4 0 REVERTS  NONE                        none
+CASES
+}
+
 run_case() {
   set -euo pipefail
   local name=$1 expected=$9 actual
@@ -130,7 +159,7 @@ run_case() {
 for program in spin gcc; do
   command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
-cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; list_identity_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
+cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; list_identity_cases; list_grant_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
 [[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
 if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
   output_directory=$(realpath -m "$OUTPUT_DIRECTORY")

@@ -110,7 +110,7 @@ public final class AdaptiveController implements Controller {
         new CostModel(
             membership,
             regions,
-            observation.policy(),
+            observation,
             latencies,
             demand,
             grants.listClasses(demand),
@@ -157,6 +157,7 @@ public final class AdaptiveController implements Controller {
     if (!overload.isOverloaded() || !grants.hasCosts() || !costs.allowsGrants()) {
       grants.setCosts(costs.createGrantCosts(next, quorum));
     }
+    grants.setSaleRegion(saleRegion);
     grants.recordGrants(observation.grants(), observation.nowNanos(), evidenceSeconds);
     // Until an announced sale is confirmed, its events' first readers say nothing about it.
     boolean granting =

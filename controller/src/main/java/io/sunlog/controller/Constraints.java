@@ -53,7 +53,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     return new Constraints(leaders, min, Math.clamp(healthyCount - 1L, min, max));
   }
 
-  /** Returns the set of replicas that may receive a grant. */
+  /** Returns the set of replicas that may hold or confirm a grant. */
   static int findHolders(Observation observation, FailureTracker failures) {
     return findReplicas(observation, ReplicaObservation::healthy)
         & ~observation.slowReplicas()

@@ -5,6 +5,7 @@ import io.sunlog.controller.Explanation.RegionLatency;
 import io.sunlog.controller.ScopeProfile.ScopeClass;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayList;
@@ -32,9 +33,10 @@ final class CostModel {
   private record Latencies(double[] readMs, double[] writeMs) {}
 
   /**
-   * Each gateway's read latency without grants: of all reads, and of those that may use a lease.
+   * Each gateway's read latency without grants: of all reads, of those that may use a lease, and of
+   * the others.
    */
-  private record UngrantedReads(double[] meanMs, double[] leasedMs) {}
+  private record UngrantedReads(double[] meanMs, double[] leasedMs, double[] clockFreeMs) {}
 
   private final Membership membership;
   private final Regions regions;
@@ -46,14 +48,14 @@ final class CostModel {
   private final boolean grantsAllowed;
   private final double conflictsPerCommitMs;
   private final List<ScopeClass> scopeClasses;
-  private final int[] holderByRegion;
+  private final Holders holders;
   private final double dominantFloorMs;
 
-  /** {@code permittedHolders} is the set of replicas that may receive a grant. */
+  /** {@code permittedHolders} is the set of replicas that may hold or confirm a grant. */
   CostModel(
       Membership membership,
       Regions regions,
-      TuningPolicy policy,
+      Observation observation,
       LatencyModel latencies,
       Demand demand,
       List<ScopeClass> scopeClasses,
@@ -63,6 +65,7 @@ final class CostModel {
     this.demand = demand;
     this.latencies = latencies;
     weights = new DemandWeights(regions, demand);
+    TuningPolicy policy = observation.policy();
     leaderReadsAllowed = policy.pinnedReadStrategy() != ReadStrategy.QUORUM;
     quorumReadsAllowed =
         !leaderReadsAllowed
@@ -76,10 +79,7 @@ final class CostModel {
                 leader -> predictDominantWrite(leader, membership.getMinReplicationQuorum()))
             .min()
             .orElseThrow();
-    holderByRegion = new int[regions.getCount()];
-    for (int region = 0; region < holderByRegion.length; region++) {
-      holderByRegion[region] = weights.findBusiestGateway(region, permittedHolders);
-    }
+    holders = new Holders(membership, regions, observation, latencies, weights, permittedHolders);
   }
 
   boolean allowsGrants() {
@@ -151,7 +151,7 @@ final class CostModel {
       return null;
     }
     int count = membership.getReplicaCount();
-    double[] leasedReadMs = predictUngrantedReads(leader, quorum).leasedMs();
+    UngrantedReads ungranted = predictUngrantedReads(leader, quorum);
     double[][] readSavings = new double[count][count];
     double[][] writeDetours = new double[count][count];
     double[] intentLifetimes = new double[count];
@@ -159,8 +159,7 @@ final class CostModel {
       intentLifetimes[holder] = latencies.predictWrite(holder, leader, quorum);
       for (int gateway = 0; gateway < count; gateway++) {
         readSavings[holder][gateway] =
-            demand.scales()[gateway]
-                * latencies.predictReadSaving(gateway, holder, leasedReadMs[gateway]);
+            demand.scales()[gateway] * predictReadSaving(gateway, holder, ungranted);
         writeDetours[holder][gateway] =
             demand.scales()[gateway]
                 * Demand.WRITE_WEIGHT
@@ -169,7 +168,8 @@ final class CostModel {
     }
     return new GrantCosts(
         regions,
-        holderByRegion,
+        holders,
+        leader,
         readSavings,
         writeDetours,
         intentLifetimes,
@@ -230,7 +230,7 @@ final class CostModel {
     double[] savings = new double[count];
     double[] detours = new double[count];
     for (ScopeClass scopes : scopeClasses) {
-      int holder = holderByRegion[scopes.region()];
+      int holder = holders.getHolder(scopes.region());
       if (holder == Membership.NO_REPLICA) {
         continue;
       }
@@ -241,9 +241,8 @@ final class CostModel {
       for (int gateway = 0; gateway < count; gateway++) {
         savings[gateway] =
             localShare
-                * latencies.getLeaseShare(gateway)
                 * scopes.readShares()[gateway]
-                * latencies.predictReadSaving(gateway, holder, ungranted.leasedMs()[gateway]);
+                * predictReadSaving(gateway, holder, ungranted);
         detours[gateway] =
             scopes.writeShares()[gateway] * latencies.predictDetour(gateway, holder, leader);
         gain +=
@@ -259,10 +258,21 @@ final class CostModel {
     return predicted;
   }
 
+  /** Returns the mean time that a grant to {@code holder} saves a read without a conflict. */
+  private double predictReadSaving(int gateway, int holder, UngrantedReads ungranted) {
+    double leaseShare = latencies.getLeaseShare(gateway);
+    return leaseShare
+            * LatencyModel.computeReadSaving(
+                latencies.predictLeasedRegionalRead(gateway, holder), ungranted.leasedMs()[gateway])
+        + (1 - leaseShare)
+            * LatencyModel.computeReadSaving(
+                holders.getWitnessedRead(gateway, holder), ungranted.clockFreeMs()[gateway]);
+  }
+
   private UngrantedReads predictUngrantedReads(int leader, int quorum) {
     double conflictWait = predictConflictWait(leader, quorum);
     int count = membership.getReplicaCount();
-    var reads = new UngrantedReads(new double[count], new double[count]);
+    var reads = new UngrantedReads(new double[count], new double[count], new double[count]);
     for (int gateway = 0; gateway < count; gateway++) {
       double leaderMs =
           leaderReadsAllowed ? latencies.predictLeaderRead(gateway, leader) : Double.MAX_VALUE;
@@ -273,6 +283,8 @@ final class CostModel {
       reads.meanMs()[gateway] = Math.min(leaderMs, quorumMs);
       reads.leasedMs()[gateway] =
           quorumMs < leaderMs ? quorumMs : latencies.predictLeasedRead(gateway, leader);
+      reads.clockFreeMs()[gateway] =
+          quorumMs < leaderMs ? quorumMs : latencies.predictClockFreeRead(gateway, leader);
     }
     return reads;
   }

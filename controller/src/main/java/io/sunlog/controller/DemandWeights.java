@@ -14,6 +14,9 @@ final class DemandWeights {
   /** From this share, a region's write latency alone can justify a move. */
   private static final double MIN_SALE_SHARE = 0.67;
 
+  /** A gateway is busy from this share of the weight of its region's busiest one. */
+  private static final double MIN_BUSY_SHARE = 0.6;
+
   private final Regions regions;
   private final double[] weights;
   private final double totalWeight;
@@ -82,6 +85,20 @@ final class DemandWeights {
     return isDominant(regions.getRegionOf(gateway))
         ? 1 + (MAX_DOMINANT_PRIORITY - 1) * dominance
         : 1;
+  }
+
+  /**
+   * As {@link #findBusiestGateway}, but of similar gateways the lowest index wins, so that noise
+   * does not divide a region's grants, and with them its batches, among several holders.
+   */
+  int findFirstBusyGateway(int region, int candidates) {
+    int busiest = findBusiestGateway(region, candidates);
+    return busiest == Membership.NO_REPLICA
+        ? busiest
+        : Integer.numberOfTrailingZeros(
+            ReplicaSets.filterMembers(
+                candidates & regions.getReplicas(region),
+                gateway -> weights[gateway] >= MIN_BUSY_SHARE * weights[busiest]));
   }
 
   /** Returns the busiest member of the set {@code candidates} in {@code region}, or no replica. */

@@ -67,7 +67,11 @@ record Explainer(
               estimator.measureReadLatency(replicas),
               estimator.measureWriteLatency(replicas),
               held.size(),
-              held.stream().mapToInt(grant -> grant.scopes().length).sum()));
+              held.stream().mapToInt(grant -> grant.scopes().length).sum(),
+              getReplicaIds(
+                  held.stream()
+                      .mapToInt(OpenGrant::witnesses)
+                      .reduce(ReplicaSets.EMPTY, (first, second) -> first | second))));
     }
     return observations;
   }

@@ -39,13 +39,18 @@ public record Explanation(
   /** The estimated offered load of one region. */
   public record RegionDemand(String region, double readsPerSecond, double writesPerSecond) {}
 
-  /** One region's measured mean latencies, each null without answers, and the grants it holds. */
+  /**
+   * One region's measured mean latencies, each null without answers, and the grants it holds.
+   *
+   * @param witnesses the replicas that confirm any of those grants, their holders included
+   */
   public record RegionObservation(
       String region,
       @Nullable Double readMs,
       @Nullable Double writeMs,
       int grantCount,
-      int grantedScopeCount) {}
+      int grantedScopeCount,
+      List<String> witnesses) {}
 
   /** The predicted mean latencies of one region. {@code readStrategy} is for ungranted scopes. */
   public record RegionLatency(String region, double readMs, double writeMs, String readStrategy) {}
@@ -133,12 +138,15 @@ public record Explanation(
       text.append(
           String.format(
               Locale.ROOT,
-              "  %-14s write %9s   read %9s   holds %d scopes in %d grants\n",
+              "  %-14s write %9s   read %9s   holds %d scopes in %d grants%s\n",
               region.region(),
               formatLatency(region.writeMs()),
               formatLatency(region.readMs()),
               region.grantedScopeCount(),
-              region.grantCount()));
+              region.grantCount(),
+              region.witnesses().isEmpty()
+                  ? ""
+                  : ", confirmed by " + String.join(", ", region.witnesses())));
     }
   }
 

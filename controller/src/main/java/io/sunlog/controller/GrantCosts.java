@@ -1,6 +1,7 @@
 package io.sunlog.controller;
 
 import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.tuning.OpenGrant;
 
 /** What granting one scope would save and cost under one leader and replication quorum. */
 final class GrantCosts {
@@ -17,13 +18,14 @@ final class GrantCosts {
 
   private static final double MAX_PRIOR_READ_COUNT = 4;
 
-  /** The best holder for a scope, and the gain for each of the scope's operations. */
+  /** The region that should hold a scope, and the gain for each of the scope's operations. */
   record Offer(int region, double gainMs) {
     static final Offer NONE = new Offer(Regions.NO_REGION, 0);
   }
 
   private final Regions regions;
-  private final int[] holderByRegion;
+  private final Holders holders;
+  private final int leader;
 
   /** By holder and gateway, with a write's weight included. */
   private final double[][] readSavings;
@@ -34,22 +36,29 @@ final class GrantCosts {
 
   GrantCosts(
       Regions regions,
-      int[] holderByRegion,
+      Holders holders,
+      int leader,
       double[][] readSavings,
       double[][] writeDetours,
       double[] intentLifetimes,
       double[] priorities) {
     this.priorities = priorities;
     this.regions = regions;
-    this.holderByRegion = holderByRegion;
+    this.holders = holders;
+    this.leader = leader;
     this.readSavings = readSavings;
     this.writeDetours = writeDetours;
     this.intentLifetimes = intentLifetimes;
   }
 
-  /** Returns the replica that gets the new grants of {@code region}, or no replica. */
-  int getHolder(int region) {
-    return holderByRegion[region];
+  Holders getHolders() {
+    return holders;
+  }
+
+  /** Returns whether a grant has lost its use, or a new one would serve its reads much sooner. */
+  boolean isObsolete(OpenGrant grant) {
+    return regions.getRegionOf(grant.holder()) == regions.getRegionOf(leader)
+        || holders.hasNearerWitnesses(grant.holder(), grant.witnesses());
   }
 
   /** Returns the measured gain for each operation of {@code scope} at {@code holder}. */
@@ -58,21 +67,20 @@ final class GrantCosts {
         / Math.max(1, scope.getOperationCount());
   }
 
-  /** Returns the best holder outside {@code excludedRegion} that justifies a new grant. */
-  Offer findBestOffer(ScopeRecord scope, int excludedRegion) {
-    Offer best = Offer.NONE;
-    if (scope.getOperationCount() < MIN_READ_COUNT) {
-      return best;
+  /**
+   * Returns the offer of the region with the most reads of {@code scope}, if it justifies a new
+   * grant. No other region gets one, because the main reader's writes can begin at any time.
+   */
+  Offer findOffer(ScopeRecord scope) {
+    int region = regions.findMainReader(scope);
+    if (region == Regions.NO_REGION
+        || region == regions.getRegionOf(leader)
+        || holders.getHolder(region) == Membership.NO_REPLICA
+        || regions.countReads(scope, region) < MIN_READ_COUNT) {
+      return Offer.NONE;
     }
-    for (int region = 0; region < holderByRegion.length; region++) {
-      if (region != excludedRegion
-          && holderByRegion[region] != Membership.NO_REPLICA
-          && regions.countReads(scope, region) >= MIN_READ_COUNT) {
-        double gainMs = predictGain(scope, holderByRegion[region]);
-        best = gainMs >= MIN_GAIN_MS && gainMs > best.gainMs() ? new Offer(region, gainMs) : best;
-      }
-    }
-    return best;
+    double gainMs = predictGain(scope, holders.getHolder(region));
+    return gainMs >= MIN_GAIN_MS ? new Offer(region, gainMs) : Offer.NONE;
   }
 
   private double predictGain(ScopeRecord scope, int holder) {

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the regional leases to grant and to revoke. A scope is evaluated when a report names it,
- * and no call visits more than a fixed number of other scopes, however many exist.
+ * Chooses the grants to make and to revoke. A scope is evaluated when a report names it, and no
+ * call visits more than a fixed number of other scopes, however many exist.
  */
 final class GrantPlanner {
   /** A grant is revoked as a whole, so busy scopes get small ones while few are open. */
@@ -37,8 +37,11 @@ final class GrantPlanner {
   /** Another holder counts with this share of its gain, so that near-ties move nothing. */
   private static final double ALTERNATIVE_GAIN_SHARE = 0.75;
 
-  /** A region with this share of a decisive scope's reads gets the scope for any gain. */
+  /** A region with this share of a decisive scope's reads ends another region's grant of it. */
   private static final double DOMINANT_READ_SHARE = 0.75;
+
+  /** The same for the region of an announced sale that is due, whose events are not known. */
+  private static final double ANNOUNCED_READ_SHARE = 0.1;
 
   /** With fewer operations, one distant write would look like a loss. */
   private static final double MIN_EVALUATED_OPERATION_COUNT = 8;
@@ -59,6 +62,7 @@ final class GrantPlanner {
   private boolean allGrantsKnown;
   private int openGrantCount;
   private int nextQueue;
+  private int saleRegion = Regions.NO_REGION;
 
   GrantPlanner(int replicaCount, Regions regions) {
     this.replicaCount = replicaCount;
@@ -96,6 +100,11 @@ final class GrantPlanner {
       grants.values().forEach(grant -> grant.ending = true);
       queues.forEach(GrantQueue::clear);
     }
+  }
+
+  /** Sets the region of the announced sale that is due, or none. */
+  void setSaleRegion(int region) {
+    saleRegion = region;
   }
 
   void recordDemand(int gateway, ScopeDemand demand, long nowNanos) {
@@ -138,7 +147,7 @@ final class GrantPlanner {
         newGrants.add(observed);
       } else {
         grant.open = true;
-        grant.ending |= observed.revoking();
+        grant.ending |= observed.revoking() || (costs != null && costs.isObsolete(observed));
         grant.advanceTime(elapsedSeconds);
       }
     }
@@ -230,11 +239,13 @@ final class GrantPlanner {
   }
 
   private void queueIfProfitable(ScopeRecord scope) {
-    if (costs == null || scope.queued) {
+    if (costs == null) {
       return;
     }
-    Offer offer = costs.findBestOffer(scope, Regions.NO_REGION);
-    if (offer.region() != Regions.NO_REGION) {
+    Offer offer = costs.findOffer(scope);
+    if (scope.queue != null) {
+      scope.queue.updateLossRate(scope, offer.gainMs());
+    } else if (offer.region() != Regions.NO_REGION) {
       boolean small = scope.isBusy() && openGrantCount < MAX_GRANT_COUNT_FOR_SMALL_GRANTS;
       queues.get(ScopeProfile.getClassIndex(offer.region(), small)).addScope(scope, offer.gainMs());
     }
@@ -245,25 +256,31 @@ final class GrantPlanner {
       return;
     }
     double gainMs = costs.computeGain(scope, grant.holder);
-    Offer alternative = costs.findBestOffer(scope, regions.getRegionOf(grant.holder));
+    int region = regions.getRegionOf(grant.holder);
+    Offer offer = costs.findOffer(scope);
+    double alternativeGainMs = offer.region() == region ? 0 : offer.gainMs();
     double lossMs =
         scope.getOperationCount() < MIN_EVALUATED_OPERATION_COUNT
             ? 0
-            : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternative.gainMs() - gainMs);
+            : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternativeGainMs - gainMs);
     grant.recordUse(Math.max(0, gainMs) * operationCount, lossMs * operationCount);
     grant.ending |=
-        (gainMs < 0
-                || (alternative.gainMs() > gainMs && isDominantReader(scope, alternative.region())))
-            && scope.getOperationCount() >= MIN_DECISIVE_OPERATION_COUNT
-            && scope.getWriteRate() >= MIN_DECISIVE_WRITE_RATE;
+        scope.getOperationCount() >= MIN_DECISIVE_OPERATION_COUNT
+            && ((gainMs < 0 && scope.getWriteRate() >= MIN_DECISIVE_WRITE_RATE)
+                || hasReadShare(scope, regions.findMainReader(scope), region, DOMINANT_READ_SHARE)
+                || hasReadShare(scope, saleRegion, region, ANNOUNCED_READ_SHARE));
   }
 
-  private boolean isDominantReader(ScopeRecord scope, int region) {
+  /** Returns whether {@code region} exceeds {@code share} of the reads, and is not the holder's. */
+  private boolean hasReadShare(ScopeRecord scope, int region, int holderRegion, double share) {
+    if (region == Regions.NO_REGION || region == holderRegion) {
+      return false;
+    }
     double readCount = 0;
     for (int gateway = 0; gateway < replicaCount; gateway++) {
       readCount += scope.getReadCount(gateway);
     }
-    return regions.countReads(scope, region) > DOMINANT_READ_SHARE * readCount;
+    return regions.countReads(scope, region) > share * readCount;
   }
 
   private @Nullable ScopeRecord findRecord(long scope, long nowNanos) {

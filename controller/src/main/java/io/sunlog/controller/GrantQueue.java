@@ -30,10 +30,18 @@ final class GrantQueue {
 
   void addScope(ScopeRecord scope, double gainMs) {
     if (scopes.size() < MAX_LENGTH) {
-      scope.queued = true;
+      scope.queue = this;
+      scope.queuedLossRate = 0;
       scopes.addLast(scope);
-      lossRate += gainMs * scope.getRate();
+      updateLossRate(scope, gainMs);
     }
+  }
+
+  /** Follows the queued {@code scope}, whose first evaluation may have rested on one report. */
+  void updateLossRate(ScopeRecord scope, double gainMs) {
+    float scopeLossRate = (float) (gainMs * scope.getRate());
+    lossRate += scopeLossRate - scope.queuedLossRate;
+    scope.queuedLossRate = scopeLossRate;
   }
 
   void advanceTime(double elapsedSeconds) {
@@ -57,9 +65,8 @@ final class GrantQueue {
     int grantedCount = 0;
     for (int remaining = granted.length; remaining > 0; remaining--) {
       ScopeRecord scope = scopes.removeFirst();
-      scope.queued = false;
-      if (scope.getOpenGrant() == null
-          && costs.findBestOffer(scope, Regions.NO_REGION).region() == region) {
+      scope.queue = null;
+      if (scope.getOpenGrant() == null && costs.findOffer(scope).region() == region) {
         granted[grantedCount++] = scope.scope;
       }
     }
@@ -68,11 +75,11 @@ final class GrantQueue {
     }
     return grantedCount == 0
         ? null
-        : new GrantRequest(costs.getHolder(region), Arrays.copyOf(granted, grantedCount));
+        : costs.getHolders().createRequest(region, Arrays.copyOf(granted, grantedCount));
   }
 
   void clear() {
-    scopes.forEach(scope -> scope.queued = false);
+    scopes.forEach(scope -> scope.queue = null);
     scopes.clear();
     lossRate = 0;
     lossMs = 0;

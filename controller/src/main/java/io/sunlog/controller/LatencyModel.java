@@ -1,6 +1,8 @@
 package io.sunlog.controller;
 
 import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -87,7 +89,12 @@ final class LatencyModel {
   /** Returns the mean latency of the reads for which {@code gateway} asks the leader. */
   double predictLeaderRead(int gateway, int leader) {
     return leaseShares[gateway] * predictLeasedRead(gateway, leader)
-        + (1 - leaseShares[gateway]) * predictConfirmedRead(gateway, leader, ReadStrategy.LEADER);
+        + (1 - leaseShares[gateway]) * predictClockFreeRead(gateway, leader);
+  }
+
+  /** The same as {@link #predictLeaderRead}, for the reads that may use no lease. */
+  double predictClockFreeRead(int gateway, int leader) {
+    return predictConfirmedRead(gateway, leader, ReadStrategy.LEADER);
   }
 
   /** The same as {@link #predictLeaderRead}, for the reads that may use a lease. */
@@ -103,13 +110,30 @@ final class LatencyModel {
     return Math.max(roundTrips[gateway][leader], replyTimes[gateway][confirmationCount - 1]);
   }
 
-  /** Returns how much sooner than {@code ungrantedReadMs} a read at {@code holder} is answered. */
-  double predictReadSaving(int gateway, int holder, double ungrantedReadMs) {
-    double regionalMs =
-        gateway == holder
-            ? replyTimes[holder][membership.getLeaseConfirmationQuorum() - 1]
-            : roundTrips[gateway][holder];
-    return ungrantedReadMs - regionalMs > MIN_READ_SAVING_MS ? ungrantedReadMs - regionalMs : 0;
+  /** Returns the latency of a read at {@code holder} that a lease confirms. */
+  double predictLeasedRegionalRead(int gateway, int holder) {
+    return gateway == holder
+        ? replyTimes[holder][membership.getLeaseConfirmationQuorum() - 1]
+        : roundTrips[gateway][holder];
+  }
+
+  /** Returns the latency of a read at {@code holder} that the set {@code witnesses} confirms. */
+  double predictWitnessedRead(int gateway, int holder, int witnesses) {
+    double confirmationMs = witnesses == ReplicaSets.EMPTY ? UNREACHABLE_MS : 0;
+    for (int witness = 0; witness < roundTrips.length; witness++) {
+      if (witness != gateway && ReplicaSets.contains(witnesses, witness)) {
+        confirmationMs = Math.max(confirmationMs, roundTrips[holder][witness]);
+      }
+    }
+    return roundTrips[gateway][holder] + confirmationMs;
+  }
+
+  /** Returns the time that a read saves, which is 0 if its gateway would not use the grant. */
+  static double computeReadSaving(double regionalMs, double ungrantedMs) {
+    return ungrantedMs - regionalMs > MIN_READ_SAVING_MS
+            && 100 * regionalMs <= GrantRequest.MAX_READ_LATENCY_PERCENT * ungrantedMs
+        ? ungrantedMs - regionalMs
+        : 0;
   }
 
   /** Returns the latency that a write gains by passing through {@code holder}. */

@@ -17,8 +17,11 @@ final class ScopeRecord {
   /** The latest grant that included this scope, which may have ended. */
   @Nullable GrantRecord grant;
 
-  /** Whether this scope is queued for a new grant. */
-  boolean queued;
+  /** The queue in which this scope waits for a new grant. */
+  @Nullable GrantQueue queue;
+
+  /** The weighted latency that it loses there in one second. */
+  float queuedLossRate;
 
   /** Each gateway's reads, followed by its writes. */
   private final float[] counts;

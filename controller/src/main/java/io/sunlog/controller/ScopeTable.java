@@ -52,7 +52,7 @@ final class ScopeTable {
     for (int offset = 0; offset < SET_SIZE && candidateCount < 2; offset++) {
       int slot = first + Math.floorMod(Long.hashCode(nowNanos) + offset, SET_SIZE);
       ScopeRecord record = records[slot];
-      if (record != null && !record.queued && record.getOpenGrant() == null) {
+      if (record != null && record.queue == null && record.getOpenGrant() == null) {
         candidateCount++;
         if (record.getRateAt(nowNanos) < lowestRate) {
           lowestRate = record.getRateAt(nowNanos);

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The choice of regional leases. All durations are simulated. */
+/** The choice of grants. All durations are simulated. */
 final class GrantTest {
   private static final Network PAIRED = Network.loadTopology("paired");
   private static final List<Phase> SALES = Phase.loadWorkload("follow-the-sun");
@@ -31,6 +31,7 @@ final class GrantTest {
       assertThat(simulation.getLeaderRegion()).isEqualTo(sale.name());
       assertCatalogsAreHeld(sale.name(), 0.92);
       assertThat(scopes.listSaleHolders(sale.name())).isEmpty();
+      assertThat(scopes.getHeldCatalogShare(sale.name())).isZero();
       int earlierCount = scopes.getRevocationCount();
       assertThat(simulation.runPhase(sale.withDuration(60)).changes()).isEmpty();
       assertCatalogsAreHeld(sale.name(), 0.99);
@@ -81,13 +82,71 @@ final class GrantTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CONTROLLER_ENABLED", "LEASES_ENABLED", "REGIONAL_LEASES_ENABLED"})
+  @EnumSource(names = {"CONTROLLER_ENABLED", "REGIONAL_LEASES_ENABLED"})
   void revokesAllGrantsWhenTheyAreTurnedOff(TuningPolicy.Setting setting) {
     simulation.runPhase(SALES.get(1).withDuration(5));
     assertThat(scopes.listGrants()).isNotEmpty();
     simulation.policy = TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(setting, 0);
     simulation.runPhase(SALES.get(1).withDuration(1));
     assertThat(scopes.listGrants()).isEmpty();
+  }
+
+  @Test
+  void grantsDistantSaleWithoutLeasesAndNamesItsWitnesses() {
+    simulation.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
+    scopes.openSales("tokyo", "frankfurt");
+    simulation.runPhase(Phase.loadWorkload("two-sales").getFirst().withDuration(10));
+
+    assertThat(scopes.listSaleHolders("frankfurt")).hasSize(24).containsOnly("frankfurt");
+    Explanation explanation = simulation.explainPlan();
+    assertThat(explanation.observed().get(2).witnesses())
+        .containsExactly("frankfurt-1", "frankfurt-2", "london-1");
+    assertThat(explanation.present().regions().get(2).readMs()).isBetween(20.0, 120.0);
+  }
+
+  @Test
+  void replacesDistantWitnessOnceTheNearOneHasRecovered() {
+    simulation.policy =
+        TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1 << 3);
+    Phase load = Phase.createSteady(10, 4000, Map.of("tokyo", 1.0));
+    simulation.runPhase(Phase.createSteady(2, 0, Map.of()));
+    simulation.setRunning("seoul-1", false);
+    simulation.runPhase(load);
+    assertThat(simulation.explainPlan().observed().getFirst().witnesses()).contains("virginia-1");
+
+    simulation.setRunning("seoul-1", true);
+    simulation.runPhase(load.withDuration(30));
+
+    assertThat(simulation.explainPlan().observed().getFirst().witnesses())
+        .containsExactly("tokyo-1", "tokyo-2", "seoul-1");
+  }
+
+  @Test
+  void grantsNoEventThatTheLeadersRegionBrowsesMost() {
+    simulation.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
+    simulation.runPhase(Phase.createSteady(2, 0, Map.of()));
+    scopes.openSales("tokyo");
+
+    simulation.runPhase(new Phase("browse", 10, 0, 40000, 1, SALES.get(1).shares()));
+
+    assertThat(scopes.listGrants()).isNotEmpty();
+    assertThat(scopes.listSaleHolders("tokyo")).isEmpty();
+  }
+
+  @Test
+  void revokesDistantGrantsOfAnAnnouncedSaleBeforeItOpens() {
+    scopes.openSales("tokyo");
+    Phase browse =
+        new Phase("browse", 10, 0, 20000, 1, Map.of("tokyo", 0.1, "london", 0.5, "virginia", 0.4));
+    simulation.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
+    simulation.runPhase(browse);
+    assertThat(scopes.listSaleHolders("tokyo")).isNotEmpty();
+
+    simulation.announceSale("tokyo", 3);
+    simulation.runPhase(browse.withDuration(3));
+
+    assertThat(scopes.listSaleHolders("tokyo")).isEmpty();
+    assertThat(scopes.listGrants()).as("the grants without its events").isNotEmpty();
   }
 
   @Test

@@ -71,6 +71,7 @@ final class SimulatedScopes {
             new OpenGrant(
                 grant.index(),
                 grant.holder(),
+                grant.witnesses(),
                 grant.scopes(),
                 plan.revokedGrants().contains(grant.index())));
     for (GrantRequest request : plan.newGrants()) {
@@ -80,7 +81,9 @@ final class SimulatedScopes {
           throw new AssertionError("scope " + scope + " is granted twice");
         }
       }
-      grants.add(new OpenGrant(++lastIndex, request.holder(), request.scopes(), false));
+      grants.add(
+          new OpenGrant(
+              ++lastIndex, request.holder(), request.witnesses(), request.scopes(), false));
       if (grants.size() > Grant.MAX_OPEN_COUNT || request.scopes().length > Grant.MAX_SCOPE_COUNT) {
         throw new AssertionError(
             "grant " + grants.size() + " has " + request.scopes().length + " scopes");

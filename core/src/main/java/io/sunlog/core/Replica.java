@@ -11,6 +11,7 @@ import io.sunlog.core.consensus.election.LeaderSuspicion;
 import io.sunlog.core.consensus.election.Voter;
 import io.sunlog.core.consensus.leader.Administrator;
 import io.sunlog.core.consensus.leader.LeaderRole;
+import io.sunlog.core.consensus.lease.GrantWitness;
 import io.sunlog.core.consensus.lease.Grantor;
 import io.sunlog.core.consensus.lease.LeaseHolder;
 import io.sunlog.core.consensus.lease.Leases;
@@ -106,6 +107,7 @@ public final class Replica {
   private final CatchUp catchUp;
   private final LogTailExchange logTails;
   private final Leases leases;
+  private final GrantWitness witness;
   private final LeaseHolder holder;
   private final ScopeMeter scopeMeter;
   private final Tuner tuner;
@@ -172,7 +174,8 @@ public final class Replica {
     tuner = new Tuner(context, local, applier, loadMeter, controller);
     scopeMeter = new ScopeMeter(context, applier);
     leases = new Leases(context, terms, recovery);
-    holder = new LeaseHolder(context, local, applier, leases, loadMeter);
+    witness = new GrantWitness(context, local, recovery, applier);
+    holder = new LeaseHolder(context, local, applier, leases, witness, loadMeter);
     leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
     takeover = new RecoveryTakeover(context, local, applier, snapshotter);
     voter = new Voter(context, local, recovery, takeover);
@@ -350,10 +353,17 @@ public final class Replica {
     context.advanceClocks(now);
     switch (event) {
       case CONTROL_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.CONTROL);
-      case DATA_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.DATA);
+      case DATA_STREAM_REOPENED -> {
+        local.peers().recordReopenedStream();
+        revertDetector.recordReopenedStream(peer, Lane.DATA);
+      }
       case BULK_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.BULK);
 
-      case DATA_STREAM_CLOSED, CONNECT_FAILED -> suspicion.recordLinkEvent(peer, event);
+      case DATA_STREAM_CLOSED -> {
+        witness.releaseGrantsSharedWith(peer);
+        suspicion.recordLinkEvent(peer, event);
+      }
+      case CONNECT_FAILED -> suspicion.recordLinkEvent(peer, event);
       case PARTIAL_DATA_MESSAGE -> {
         recovery.recordTransferProgress(peer);
         if (suspicion.recordPartialMessage(peer)) {
@@ -501,6 +511,7 @@ public final class Replica {
             terms.hasRecentLeaderMessage(),
             recovery.isVoter() && !local.disk().isStalled(),
             local.log().getQuorums().replicationQuorum());
+    witness.advanceTime();
     leaderRole.advanceTime();
     suspicion.advanceTime();
     if (!leaderRole.isLeading()) {
@@ -581,7 +592,7 @@ public final class Replica {
   /** A leader does not wait for a handoff if no peer could take over, as when all are stopping. */
   private void advanceDrain() {
 
-    boolean holdsGrants = holder.releaseAllGrants();
+    boolean holdsGrants = witness.releaseAllGrants();
     if ((holdsGrants || leaderRole.getReplicator() != null)
         && local.peers().hasConnectedPeer(Message.Heartbeat::electable)) {
       local.drain().recordResponsibility();
@@ -691,11 +702,15 @@ public final class Replica {
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose -> leaderRole.receiveProposals(sender, propose);
       case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);
-      case Message.ReleaseRequest request -> holder.handleReleaseRequest(request);
+      case Message.ReleaseRequest request -> {
+        if (enterTerm(request.term())) {
+          witness.handleReleaseRequest(sender, request);
+        }
+      }
       case Message.Release release -> {
         Grantor grantor = leaderRole.getGrantor();
         if (grantor != null) {
-          grantor.handleRelease(sender, senderBootId, release);
+          grantor.handleRelease(sender, release);
         }
       }
       case Message.ProxyRequest request ->

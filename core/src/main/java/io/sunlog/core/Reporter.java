@@ -75,6 +75,7 @@ record Reporter(
         fastElection.getState(),
         local.peers().getAllRoundTripsMicros(),
         local.peers().getAllJittersMillis(),
+        local.peers().getStreamsId(),
         local.disk().getSyncMicros(),
         loadMeter.sampleLoad(),
         new MonitoringReport(

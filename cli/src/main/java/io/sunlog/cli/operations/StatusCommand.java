@@ -151,7 +151,13 @@ public final class StatusCommand implements Callable<Integer> {
   private static String formatLeases(ReplicaStatus status) {
     String holders =
         status.getLeaseHoldersList().stream()
-            .map(holder -> holder.getId() + "=" + holder.getScopes())
+            .map(
+                holder ->
+                    "%s=%d (witnesses %s)"
+                        .formatted(
+                            holder.getId(),
+                            holder.getScopes(),
+                            String.join(" ", holder.getWitnessesList())))
             .collect(Collectors.joining(", "));
     return (status.getTermLease() ? "term lease held; " : "no term lease; ")
         + (holders.isEmpty() ? "no events granted" : "events granted: " + holders);

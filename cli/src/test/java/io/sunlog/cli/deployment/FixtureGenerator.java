@@ -12,6 +12,7 @@ import io.sunlog.core.model.request.Request.ChangePolicy;
 import io.sunlog.core.model.request.Request.MoveLeader;
 import io.sunlog.core.model.request.Request.Read;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GrantRequest;
@@ -181,7 +182,10 @@ class FixtureGenerator {
               new RequestTranslator(Fixture.CLUSTER_ID)
                   .translateRequest(InventoryRequests.getSeat(EVENT_ID, 0));
       long[] scopes = {new InventoryFactory().createEmpty().getQueryScope(read.query())};
-      List<GrantRequest> grants = granting ? List.of(new GrantRequest(HOLDER, scopes)) : List.of();
+      int witnesses =
+          ReplicaSets.of(HOLDER) | ReplicaSets.of((HOLDER + 1) % observation.replicas().size());
+      List<GrantRequest> grants =
+          granting ? List.of(new GrantRequest(HOLDER, witnesses, scopes)) : List.of();
       return new Plan(observation.leader(), 2, 0, grants, List.of());
     }
 

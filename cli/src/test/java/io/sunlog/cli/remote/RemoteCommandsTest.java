@@ -388,7 +388,7 @@ class RemoteCommandsTest {
         .contains(
             "a-1 (term 4)",
             "replication 2, read 2",
-            "term lease held; events granted: b=12",
+            "term lease held; events granted: b=12 (witnesses a b)",
             "0 more (2 of 3 replicas are healthy voters)")
         .containsPattern("a-1 +- +leader +yes +unsafe +4 ")
         .containsPattern("b +- +voter +- +safe +- +- +7 ")
@@ -427,7 +427,7 @@ class RemoteCommandsTest {
     if (request.hasGetStatus()) {
       return OK
           + "status {id: 'a-1' role: 'leader' leader: 'a-1' term: 4 ready: true election_quorum: 2"
-          + " term_lease: true lease_holders {id: 'b' grants: 1 scopes: 12}"
+          + " term_lease: true lease_holders {id: 'b' grants: 1 scopes: 12 witnesses: ['a', 'b']}"
           + " peers {id: 'b' connected: true voter: true restart_safe: true lag: 7}"
           + " peers {id: 'c'} replication_quorum: 2 read_quorum: "
           + readQuorum

@@ -5,7 +5,6 @@ import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -16,8 +15,8 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a gateway's arrivals for each scope, and reports them to the leader. It omits the reads
- * that may not use a lease, as no grant would serve them. Any thread may record arrivals.
+ * Counts a gateway's arrivals for each scope, and reports them to the leader. Any thread may record
+ * arrivals.
  */
 public final class ScopeMeter {
   private static final long NO_SLOT = -1;
@@ -36,9 +35,8 @@ public final class ScopeMeter {
     sinceReport = context.startStopwatch();
   }
 
-  public synchronized void recordReads(QueryBatch queries, boolean hasToken) {
-    if (policy.allowsStrategy(ReadStrategy.REGIONAL)
-        && (hasToken || policy.leaseMode() == LeaseMode.ALWAYS)) {
+  public synchronized void recordReads(QueryBatch queries) {
+    if (policy.allowsStrategy(ReadStrategy.REGIONAL)) {
       for (int slot = 0; slot < queries.getScopeCount(); slot++) {
         addCount(readCounts, queries.getScope(slot), queries.getQueryCount(slot));
       }

@@ -97,7 +97,7 @@ final class QueryCollector {
       if (!batch.barriers && !batch.stale) {
         boolean hasToken = batch.combinedTime != null;
         intake.loadMeter.recordReads(pending.getRequestCount(), hasToken);
-        intake.scopeMeter.recordReads(pending.queries, hasToken);
+        intake.scopeMeter.recordReads(pending.queries);
       }
       sink.accept(pending);
     }

@@ -1,13 +1,15 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.consensus.lease.LeaseHolder;
+import io.sunlog.core.consensus.lease.GrantWitness;
+import io.sunlog.core.consensus.lease.Leases;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.execution.machine.SelectedQueries;
-import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,18 +28,28 @@ final class NeighborReads {
 
   private final ReplicaContext context;
   private final Applier applier;
-  private final LeaseHolder holder;
+  private final Leases leases;
+  private final GrantWitness witness;
+  private final GrantRounds rounds;
   private final SequencedMap<Long, SentReads> sentReads = new LinkedHashMap<>();
   private long lastRequestId;
 
-  NeighborReads(ReplicaContext context, Applier applier, LeaseHolder holder) {
+  NeighborReads(
+      ReplicaContext context,
+      Applier applier,
+      Leases leases,
+      GrantWitness witness,
+      GrantRounds rounds) {
     this.context = context;
     this.applier = applier;
-    this.holder = holder;
+    this.leases = leases;
+    this.witness = witness;
+    this.rounds = rounds;
   }
 
-  /** Sends {@code reads} to {@code peer}. This replica has confirmed {@code grant} for them. */
-  void sendReads(int peer, LogPosition grant, SelectedQueries reads) {
+  /** Sends {@code reads} to the holder. If {@code leased}, this replica has confirmed the lease. */
+  void sendReads(Grant grant, SelectedQueries reads, boolean leased) {
+    boolean witnessed = witness.confirmsGrant(grant.getPosition());
     QueryBatch batch = reads.batch();
     for (int position = 0; position < batch.getCount(); ) {
       IntArrayList positions = new IntArrayList();
@@ -54,13 +66,17 @@ final class NeighborReads {
       }
       if (!queries.isEmpty()) {
         sentReads.put(++lastRequestId, new SentReads(batch, positions.toIntArray()));
-        context.sendMessage(peer, new Message.RegionalRead(lastRequestId, grant, queries));
+        context.sendMessage(
+            grant.getHolder(),
+            new Message.RegionalRead(
+                lastRequestId, grant.getPosition(), witnessed, leased, queries));
       }
     }
   }
 
   void handleReads(int sender, long senderBootId, Message.RegionalRead message) {
-    if (!applier.getQueries().acceptsOptionalWork()) {
+    Grant grant = witness.findOpenGrant(message.grant());
+    if (grant == null || !applier.getQueries().acceptsOptionalWork()) {
       return;
     }
     QueryBatch.Builder builder = new QueryBatch.Builder();
@@ -78,7 +94,11 @@ final class NeighborReads {
             null,
             applier.createProtocolSink(
                 results -> sendAnswers(sender, senderBootId, message.requestId(), results)));
-    holder.offerReads(new SelectedQueries(batch, null), message.grant());
+    boolean leased = message.leased() && leases.confirmsGrant(message.grant());
+    int confirmed = message.witnessed() ? ReplicaSets.of(sender) : ReplicaSets.EMPTY;
+    int confirmers =
+        leased ? ReplicaSets.EMPTY : grant.getWitnesses() & context.getPeerSet() & ~confirmed;
+    rounds.addReads(new SelectedQueries(batch, null), message.grant(), confirmers, leased);
   }
 
   void handleReply(Message.RegionalReply reply) {

@@ -47,7 +47,6 @@ public final class ReadCoordinator {
   private final ProbeTargets targets;
   private final Leases leases;
   private final RegionalReads regionalReads;
-  private final NeighborReads neighborReads;
   private final StaleReads staleReads;
 
   private final ReplicaContext.Stopwatch sinceRound;
@@ -91,8 +90,8 @@ public final class ReadCoordinator {
     this.leaderRole = leaderRole;
     this.leases = leases;
     targets = new ProbeTargets(context, local, applier);
-    neighborReads = new NeighborReads(context, applier, holder);
-    regionalReads = new RegionalReads(context, local, applier, leases, holder, neighborReads);
+
+    regionalReads = new RegionalReads(context, local, applier, leases, holder.getWitness(), holder);
 
     staleReads = new StaleReads(context, local, recovery);
     executor = new ReadExecutor(local.log(), applier, loadMeter);
@@ -108,17 +107,18 @@ public final class ReadCoordinator {
     sinceBroadcastRound = context.createStopwatch();
   }
 
-  /** Adds {@code batch} to the next round. A lease holder may answer some of its queries sooner. */
+  /** Adds {@code batch} to the next round. A holder may answer some of its queries sooner. */
   public void addBatch(QueryBatch batch) {
     SelectedQueries reads = new SelectedQueries(batch, null);
     TuningPolicy policy = applier.getPolicy();
     if (policy.getLeaderReadStrategy(context.getMembership()) == ReadStrategy.LEASE
         && leases.confirmsTermAsGateway(batch.getCallerTime(), policy.leaseMode())) {
       newReads.leased().add(reads);
+      regionalReads.offerBatch(batch, leasedRoundNanos);
     } else {
       newReads.clockFree().add(reads);
+      regionalReads.offerBatch(batch, clockFreeRoundNanos);
     }
-    regionalReads.offerBatch(batch, leasedRoundNanos);
   }
 
   public StaleReads getStaleReads() {
@@ -138,10 +138,8 @@ public final class ReadCoordinator {
     switch (message) {
       case Message.ReadProbe probe -> responder.handleProbe(probe);
       case Message.ProbeReply reply -> handleReply(sender, reply);
-      case Message.GrantProbe probe -> regionalReads.handleProbe(sender, senderBootId, probe);
-      case Message.GrantConfirmation confirmation -> regionalReads.handleConfirmation(confirmation);
-      case Message.RegionalRead read -> neighborReads.handleReads(sender, senderBootId, read);
-      case Message.RegionalReply reply -> neighborReads.handleReply(reply);
+      case Message.RegionalMessage regional ->
+          regionalReads.handleMessage(sender, senderBootId, regional);
     }
   }
 
@@ -255,7 +253,7 @@ public final class ReadCoordinator {
       newReads.clockFree().add(new SelectedQueries(barrier, null));
     }
     executor.dropCompletedReads();
-    neighborReads.dropCompletedReads();
+
     regionalReads.advanceTime();
     leasedRoundNanos = targets.estimateRoundNanos(targets.choosePeers(true));
     clockFreeRoundNanos = targets.estimateRoundNanos(targets.choosePeers(false));

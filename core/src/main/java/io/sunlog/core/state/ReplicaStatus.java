@@ -9,6 +9,7 @@ import io.sunlog.core.model.message.VersionReport;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.Measurements;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.Observation;
@@ -161,6 +162,13 @@ public record ReplicaStatus(
   /** Returns the number of open grants that {@code replica} holds. */
   public int countGrants(int replica) {
     return (int) grants.stream().filter(grant -> grant.holder() == replica).count();
+  }
+
+  /** Returns whether {@code replica} is a witness of an open grant of {@code holder}. */
+  public boolean isWitnessOf(int replica, int holder) {
+    return grants.stream()
+        .anyMatch(
+            grant -> grant.holder() == holder && ReplicaSets.contains(grant.witnesses(), replica));
   }
 
   /** Returns the number of scopes in the open grants that {@code replica} holds. */

@@ -8,6 +8,6 @@ public enum ReadStrategy {
   QUORUM,
   /** The leader's commit index, with a lease on its term confirmed by two replicas. */
   LEASE,
-  /** The state of the scope's lease holder, with its grant confirmed by two replicas. */
+  /** The state of the scope's holder, with its grant confirmed by its witnesses or a lease. */
   REGIONAL
 }

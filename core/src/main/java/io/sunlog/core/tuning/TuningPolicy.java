@@ -153,7 +153,7 @@ public record TuningPolicy(
         && switch (strategy) {
           case LEADER, QUORUM -> true;
           case LEASE -> leasesEnabled();
-          case REGIONAL -> leasesEnabled() && regionalLeasesEnabled;
+          case REGIONAL -> regionalLeasesEnabled;
         };
   }
 

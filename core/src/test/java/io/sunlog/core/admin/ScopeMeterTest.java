@@ -14,7 +14,7 @@ class ScopeMeterTest {
   private static final byte[] QUERY = {1};
 
   @Test
-  void countsOnlyTheReadsThatMayUseALease() {
+  void countsReadsWithAndWithoutTokens() {
     ChannelFixture fixture = new ChannelFixture();
     var ownToken = new ClockToken(fixture.context.getBootId(), 0);
     var foreignToken = new ClockToken(ownToken.bootId() + 1, 0);
@@ -27,6 +27,6 @@ class ScopeMeterTest {
     fixture.context.advanceClocks(
         new ClockReading(ScopeDemand.INTERVAL_NANOS, ScopeDemand.INTERVAL_NANOS));
 
-    assertThat(fixture.scopeMeter.takeDemandIfDue().readCounts()).containsExactly(1);
+    assertThat(fixture.scopeMeter.takeDemandIfDue().readCounts()).containsExactly(4);
   }
 }

@@ -95,7 +95,8 @@ record MessageValidator(int replicaCount) {
         checkRange("readQuorum", quorums.readQuorum(), 1, replicaCount);
       }
       case Payload.GrantScopes grant -> {
-        checkRange("holder", grant.holder(), 0, lastReplica);
+        checkRange("witnesses.size", grant.witnesses().size(), 1, replicaCount);
+        grant.witnesses().forEach(start -> checkRange("witness", start.replica(), 0, lastReplica));
         checkRange("scopes.length", grant.scopes().length, 1, Grant.MAX_SCOPE_COUNT);
       }
       case Payload.OperatorAction action -> checkRange("replica", action.replica(), 0, lastReplica);

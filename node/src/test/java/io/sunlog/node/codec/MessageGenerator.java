@@ -139,8 +139,13 @@ public final class MessageGenerator {
                 random.ints(3, 0, 999).toArray(),
                 random.ints(3, 0, 999).toArray())),
         new Message.GrantProbe(nextCount(), nextCount(), nextIndexes()),
-        new Message.GrantConfirmation(random.nextLong(), nextCount(), nextIndexes()),
-        new Message.RegionalRead(nextCount(), nextPosition(), List.of(nextBytes(), nextBytes())),
+        new Message.GrantConfirmation(random.nextLong(), nextCount(), nextIndexes(), nextIndexes()),
+        new Message.RegionalRead(
+            nextCount(),
+            nextPosition(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            List.of(nextBytes(), nextBytes())),
         new Message.RegionalReply(
             random.nextLong(),
             nextCount(),
@@ -287,6 +292,7 @@ public final class MessageGenerator {
         new ElectionState(random.nextInt(-1, replicaCount), random.nextBoolean()),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
         IntStream.generate(this::nextSmallCount).limit(replicaCount).toArray(),
+        random.nextLong(),
         nextSmallCount(),
         new GatewayLoad(
             random.nextLong(),
@@ -436,7 +442,11 @@ public final class MessageGenerator {
           new Payload.Recovery(nextCount(), 1L + nextSmallCount(), random.nextBoolean()),
           new Payload.Padding(1),
           new Payload.WindowSize(Payload.WindowSize.MAX_SIZE),
-          new Payload.GrantScopes(nextReplica(), random.nextLong(), random.longs(2).toArray()),
+          new Payload.GrantScopes(
+              List.of(new Payload.GrantScopes.Witness(nextReplica(), random.nextLong())),
+              random.nextLong(),
+              random.nextBoolean(),
+              random.longs(2).toArray()),
           new Payload.ActivateGrant(nextCount()),
           new Payload.Retention(1L + nextSmallCount()),
           new Payload.MemoryBudget(0, nextCount(), nextCount()),

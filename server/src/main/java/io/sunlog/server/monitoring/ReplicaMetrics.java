@@ -115,7 +115,7 @@ final class ReplicaMetrics {
     if (status.role() != ReplicaStatus.Role.LEADER) {
       return;
     }
-    var grants = metrics.createGauge("open_grants", "The regional leases of each holder.");
+    var grants = metrics.createGauge("open_grants", "The grants of each holder.");
     var scopes = metrics.createGauge("granted_scopes", "The events in each holder's open grants.");
     for (int replica = 0; replica < status.peers().size(); replica++) {
       String holder = configuration.membership().getId(replica);

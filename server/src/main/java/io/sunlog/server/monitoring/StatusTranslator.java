@@ -24,6 +24,7 @@ import io.sunlog.server.translation.Responses;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Converts the core's status, which names replicas by index, to the API's. */
 public final class StatusTranslator {
@@ -93,11 +94,17 @@ public final class StatusTranslator {
             region, Responses.formatName(status.policy().getLeaderReadStrategy(membership)));
       }
       if (status.countGrants(replica) > 0) {
+        int holder = replica;
         message
             .addLeaseHoldersBuilder()
             .setId(membership.getId(replica))
             .setGrants(status.countGrants(replica))
-            .setScopes(status.countGrantedScopes(replica));
+            .setScopes(status.countGrantedScopes(replica))
+            .addAllWitnesses(
+                IntStream.range(0, membership.getReplicaCount())
+                    .filter(witness -> status.isWitnessOf(witness, holder))
+                    .mapToObj(membership::getId)
+                    .toList());
       }
       if (replica != status.self()) {
         ReplicaStatus.PeerStatus peer = status.peers().get(replica);

@@ -169,7 +169,11 @@ public final class FeedTranslator {
       case Payload.GrantScopes grant ->
           entry.setGrant(
               GrantEntry.newBuilder()
-                  .setHolder(membership.getId(grant.holder()))
+                  .setHolder(membership.getId(grant.getHolder()))
+                  .addAllWitnesses(
+                      grant.witnesses().stream()
+                          .map(start -> membership.getId(start.replica()))
+                          .toList())
                   .setEventCount(grant.scopes().length));
       case Payload.MemoryBudget budget ->
           entry.setMemoryBudget(

@@ -14,7 +14,7 @@ import {
 const LONG_NUMBER = /^[\d,]{12,}$/;
 
 const READ_STRATEGIES = {
-  regional: "the event's lease holder answers",
+  regional: "the holder of the event's grant answers",
   lease: 'asks the leader, under a term lease',
   leader: 'asks the leader, and confirms its term',
   quorum: 'asks the nearest read quorum',

@@ -104,6 +104,7 @@ class StalledDiskReadinessTest {
             new int[9],
             new int[9],
             0,
+            0,
             GatewayLoad.NONE,
             new MonitoringReport(0, 0, true, new long[4], 0, null, List.of()),
             FeedCoverage.EMPTY);

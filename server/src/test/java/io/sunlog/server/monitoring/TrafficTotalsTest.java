@@ -78,6 +78,7 @@ class TrafficTotalsTest {
         new int[1],
         new int[1],
         0,
+        0,
         load,
         new MonitoringReport(
             0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, null, List.of()),

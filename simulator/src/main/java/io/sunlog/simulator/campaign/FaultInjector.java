@@ -153,7 +153,7 @@ final class FaultInjector {
         });
   }
 
-  /** Prefers the leader and the lease holders. */
+  /** Prefers the leader and the grants' witnesses, the holders most. */
   private int drawTarget() {
     int leader = cluster.findLeader();
     if (leader == Membership.NO_REPLICA) {
@@ -162,10 +162,11 @@ final class FaultInjector {
     if (choices.drawBoolean(0.4)) {
       return leader;
     }
-    List<Integer> holders = cluster.getHolders(leader);
-    return holders.isEmpty() || choices.drawBoolean(0.5)
+    List<Integer> targets =
+        choices.drawBoolean(0.6) ? cluster.getHolders(leader) : cluster.getWitnesses(leader);
+    return targets.isEmpty() || choices.drawBoolean(0.4)
         ? choices.drawIndex(replicaCount)
-        : choices.drawElement(holders);
+        : choices.drawElement(targets);
   }
 
   /** Aims at the replica that reported {@code event}, at its handoff target, or at any replica. */

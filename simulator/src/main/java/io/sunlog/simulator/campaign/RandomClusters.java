@@ -17,6 +17,16 @@ final class RandomClusters {
   private static final List<Integer> REPLICA_COUNTS =
       List.of(1, 2, 4, 3, 3, 3, 3, 3, 5, 5, 5, 5, 5, 7, 7, 7, 9, 9, 9, 9);
 
+  private static final List<LeaseMode> LEASE_MODES =
+      List.of(
+          LeaseMode.NEVER,
+          LeaseMode.NEVER,
+          LeaseMode.NEVER,
+          LeaseMode.WITH_CLOCK_TOKEN,
+          LeaseMode.WITH_CLOCK_TOKEN,
+          LeaseMode.WITH_CLOCK_TOKEN,
+          LeaseMode.ALWAYS);
+
   private RandomClusters() {}
 
   static int drawReplicaCount(RandomChoices choices) {
@@ -108,12 +118,10 @@ final class RandomClusters {
   }
 
   private static TuningPolicy drawPolicy(RandomChoices choices, Membership membership) {
-    // No operator's request sets this mode, as it limits the faults of the whole run.
+    // No operator's request sets ALWAYS, as it limits the faults of the whole run.
+    LeaseMode mode = choices.drawElement(LEASE_MODES);
     TuningPolicy policy =
-        choices.drawBoolean(0.15)
-            ? TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
-                TuningPolicy.Setting.LEASES_ENABLED, LeaseMode.ALWAYS.getCode())
-            : TuningPolicy.AUTOMATIC_WITH_LEASES;
+        TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode());
     if (choices.drawBoolean(0.3)) {
       return policy; // Most pins rule out regional reads.
     }

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.controller.WitnessSelector;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
@@ -19,6 +20,8 @@ final class RandomController implements Controller {
   private static final int UNCHOSEN = -1;
 
   private final int replicaCount;
+  private final int legalWitnessCount;
+  private final WitnessSelector selector;
   private final RandomChoices choices;
   private final double changeProbability;
   private final double revocationProbability;
@@ -37,6 +40,8 @@ final class RandomController implements Controller {
       double revocationProbability) {
     this.revocationProbability = revocationProbability;
     replicaCount = membership.getReplicaCount();
+    legalWitnessCount = membership.getTermConfirmationQuorum();
+    selector = new WitnessSelector(membership);
     this.choices = choices;
     this.changeProbability = changeProbability;
   }
@@ -66,7 +71,8 @@ final class RandomController implements Controller {
             .filter(_ -> choices.drawBoolean(revocationProbability))
             .map(OpenGrant::index)
             .toList();
-    return new Plan(leader, replicationQuorum, quorumReaders, drawGrants(), revokedGrants);
+    return new Plan(
+        leader, replicationQuorum, quorumReaders, drawGrants(observation), revokedGrants);
   }
 
   @Override
@@ -74,15 +80,31 @@ final class RandomController implements Controller {
     Arrays.stream(demand.scopes()).forEach(knownScopes::add);
   }
 
-  private List<GrantRequest> drawGrants() {
+  private List<GrantRequest> drawGrants(Observation observation) {
     long[] scopes =
         knownScopes.stream()
             .filter(_ -> choices.drawBoolean(0.5))
             .mapToLong(Long::longValue)
             .toArray();
-    return choices.drawBoolean(0.3)
-        ? List.of(new GrantRequest(choices.drawIndex(replicaCount), scopes))
-        : List.of();
+    if (!choices.drawBoolean(0.4)) {
+      return List.of();
+    }
+    int holder = choices.drawIndex(replicaCount);
+    int nearest =
+        selector.chooseWitnesses(
+            holder,
+            observation.replicas().get(holder).roundTripMicros(),
+            ReplicaSets.ofAll(replicaCount));
+    // Gateways rarely use a grant with distant witnesses.
+    int witnesses =
+        nearest != ReplicaSets.EMPTY && choices.drawBoolean(0.7) ? nearest : ReplicaSets.of(holder);
+    int witnessCount =
+        choices.drawBoolean(0.9) ? legalWitnessCount : choices.drawInteger(1, replicaCount);
+
+    while (ReplicaSets.countMembers(witnesses) < witnessCount) {
+      witnesses |= ReplicaSets.of(choices.drawIndex(replicaCount));
+    }
+    return List.of(new GrantRequest(holder, witnesses, scopes));
   }
 
   @Override

@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +145,17 @@ public final class SimulatedCluster {
     return environment.logs.getReads().hasDueCommands(logTimeMillis);
   }
 
-  /** Returns the lease holders in the log of {@code replica}, once for each open grant. */
+  /** Returns the witnesses of any open grant in the log of the running {@code replica}. */
+  public List<Integer> getWitnesses(int replica) {
+    List<Grant.Summary> grants = getStatus(replica).grants();
+    return IntStream.range(0, replicas.size())
+        .filter(
+            peer -> grants.stream().anyMatch(each -> ReplicaSets.contains(each.witnesses(), peer)))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the holders in the log of {@code replica}, once for each open grant. */
   public List<Integer> getHolders(int replica) {
     return replicas.get(replica).isRunning()
         ? getStatus(replica).grants().stream().map(Grant.Summary::holder).toList()
@@ -327,12 +338,12 @@ public final class SimulatedCluster {
     if (process != null) {
       process.issueClockToken(caller.createTokenReceiver(gateway));
       Request timedRequest = caller.addCallerTime(gateway, request);
-      Consumer<Outcome> checkLease = createLeaseCheck(caller, gateway, timedRequest);
+      Consumer<Outcome> checkRead = createReadCheck(caller, gateway, timedRequest);
       operators.observeSubmission(request, call);
       process.submitRequest(
           timedRequest,
           outcome -> {
-            checkLease.accept(outcome);
+            checkRead.accept(outcome);
             Response response = translator.translateOutcome(request, outcome).build();
             environment.addToDigest(response.getIndex());
             writeResults.observeOutcome(request, outcome, environment.logs.getCommitIndex());
@@ -471,6 +482,17 @@ public final class SimulatedCluster {
             status.lastIndex(),
             status.appliedIndex(),
             status.quorums().replicationQuorum());
+  }
+
+  private Consumer<Outcome> createReadCheck(SimulatedCaller caller, int gateway, Request request) {
+    Consumer<Outcome> leaseCheck = createLeaseCheck(caller, gateway, request);
+    return request instanceof Request.Read read
+        ? environment
+            .logs
+            .getGrants()
+            .getWitnesses()
+            .createReadCheck(environment.logs.getReads().getQueryScope(read.query()), leaseCheck)
+        : leaseCheck;
   }
 
   private Consumer<Outcome> createLeaseCheck(SimulatedCaller caller, int gateway, Request request) {

@@ -6,6 +6,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Arrays;
 import java.util.Collection;
@@ -25,7 +26,9 @@ public final class GrantMonitor {
     final Payload.GrantScopes entry;
     long lastIntentNumber;
     boolean active;
-    boolean released;
+
+    /** Whether it was revoked after the end of its lease, without its holder's release. */
+    boolean expired;
 
     /** The index of the revocation, if there is one. */
     long revocationIndex = Long.MAX_VALUE;
@@ -40,7 +43,7 @@ public final class GrantMonitor {
     }
 
     boolean isHeldBy(int replica, long bootId) {
-      return entry.holder() == replica && entry.holderBootId() == bootId;
+      return entry.witnesses().getFirst().equals(new Payload.GrantScopes.Witness(replica, bootId));
     }
   }
 
@@ -55,6 +58,7 @@ public final class GrantMonitor {
   private record Registration(int sender, long bootId, byte[] command) {}
 
   private final Coverage coverage;
+  private final GrantWitnessMonitor witnesses;
   private final LongSupplier trueClock;
   private final ToLongFunction<byte[]> commandScopes;
   private final Map<Long, TermState> terms = new HashMap<>();
@@ -66,13 +70,30 @@ public final class GrantMonitor {
 
   private long newestTerm;
 
-  GrantMonitor(Coverage coverage, LongSupplier trueClock, ToLongFunction<byte[]> commandScopes) {
+  GrantMonitor(
+      Coverage coverage,
+      GrantWitnessMonitor witnesses,
+      LongSupplier trueClock,
+      ToLongFunction<byte[]> commandScopes) {
     this.coverage = coverage;
+    this.witnesses = witnesses;
     this.trueClock = trueClock;
     this.commandScopes = commandScopes;
   }
 
+  public GrantWitnessMonitor getWitnesses() {
+    return witnesses;
+  }
+
   void observeStart(int replica, long bootId) {
+    if (getOpenGrants(newestTerm)
+        .anyMatch(
+            grant ->
+                grant.entry.getHolder() != replica
+                    && ReplicaSets.contains(
+                        GrantWitnessMonitor.getWitnesses(grant.entry), replica))) {
+      coverage.countState(RareState.WITNESS_RESTARTED);
+    }
     countIfHolder(replica, RareState.HOLDER_RESTARTED);
     bootIds.put(replica, bootId);
   }
@@ -116,9 +137,10 @@ public final class GrantMonitor {
   void observeRenewals(long term, long durationNanos, long[] indexes) {
     for (long index : indexes) {
       GrantState grant = getTerm(term).grantsByIndex.get(index);
-      if (grant != null && !grant.isOpen()) {
+      if (grant != null && !(grant.isOpen() && grant.entry.leased())) {
         throw new InvariantViolation(
-            Kind.EARLY_REVOCATION, "grant " + index + " was renewed after its revocation");
+            Kind.EARLY_REVOCATION,
+            "grant " + index + " was renewed, but is revoked or has no lease");
       }
       renewalEndNanos.put(
           new LogPosition(term, index),
@@ -126,19 +148,10 @@ public final class GrantMonitor {
     }
   }
 
-  void observeReleases(int sender, long bootId, long term, long[] indexes) {
-    for (long index : indexes) {
-      GrantState grant = getTerm(term).grantsByIndex.get(index);
-      if (grant != null && grant.isHeldBy(sender, bootId)) {
-        grant.released = true;
-      }
-    }
-  }
-
   /** Returns whether the grant at {@code index} was revoked without its holder's release. */
   boolean hasExpired(long term, long index) {
     GrantState grant = getTerm(term).grantsByIndex.get(index);
-    return grant != null && !grant.isOpen() && !grant.released;
+    return grant != null && grant.expired;
   }
 
   /** Checks an entry that its leader has just appended. */
@@ -150,7 +163,10 @@ public final class GrantMonitor {
     TermState term = getTerm(entry.getTerm());
     switch (entry.decodePayload()) {
       case Payload.Command command -> checkCommand(term, entry, command);
-      case Payload.GrantScopes grant -> openGrant(term, new GrantState(entry.getIndex(), grant));
+      case Payload.GrantScopes grant -> {
+        witnesses.observeGrant(entry.getPosition(), grant);
+        openGrant(term, new GrantState(entry.getIndex(), grant));
+      }
       case Payload.ActivateGrant(long index) -> activateGrant(term, entry, index);
       case Payload.RevokeGrant(long index) -> revokeGrant(term, entry, index);
       case Payload.RejoinAll all -> term.leader = all.leader();
@@ -194,7 +210,7 @@ public final class GrantMonitor {
     if (intent.number() > grant.lastIntentNumber + 1) {
       coverage.countState(RareState.INTENT_SKIPPED);
     }
-    if (command instanceof Payload.ScheduledCommand && term.leader != grant.entry.holder()) {
+    if (command instanceof Payload.ScheduledCommand && term.leader != grant.entry.getHolder()) {
       coverage.countState(RareState.EXPIRY_THROUGH_HOLDER);
     }
     grant.lastIntentNumber = intent.number();
@@ -241,18 +257,28 @@ public final class GrantMonitor {
       throw new InvariantViolation(
           Kind.EARLY_REVOCATION, "entry %s revokes %d, which is not open".formatted(entry, index));
     }
-    // A holder that leads releases its grant without a message.
-    grant.released |= isHeldByLatestStart(grant, term.leader);
-    long remainingNanos =
-        renewalEndNanos.getOrDefault(new LogPosition(entry.getTerm(), index), 0L)
-            - trueClock.getAsLong();
-    if (!grant.released && remainingNanos > 0) {
+    LogPosition position = new LogPosition(entry.getTerm(), index);
+    // A witness that leads releases a grant without a message.
+    witnesses.observeRelease(term.leader, position);
+    int releasers = witnesses.getReleasers(position);
+    if (releasers == ReplicaSets.EMPTY) {
       throw new InvariantViolation(
           Kind.EARLY_REVOCATION,
-          "entry %s revokes the unreleased grant %d, whose renewal lasts for %d ns"
+          "entry %s revokes grant %d, which no witness has released".formatted(entry, index));
+    }
+    boolean releasedByHolder = ReplicaSets.contains(releasers, grant.entry.getHolder());
+    grant.expired = grant.entry.leased() && !releasedByHolder;
+    long remainingNanos = renewalEndNanos.getOrDefault(position, 0L) - trueClock.getAsLong();
+    if (!releasedByHolder && remainingNanos > 0) {
+      throw new InvariantViolation(
+          Kind.EARLY_REVOCATION,
+          "entry %s revokes grant %d without its holder, and its renewal lasts for %d ns"
               .formatted(entry, index, remainingNanos));
     }
-    coverage.countState(grant.released ? RareState.GRANT_RELEASED : RareState.GRANT_EXPIRED);
+    coverage.countState(grant.expired ? RareState.GRANT_EXPIRED : RareState.GRANT_RELEASED);
+    if (!releasedByHolder && !grant.expired) {
+      coverage.countState(RareState.GRANT_RELEASED_WITHOUT_HOLDER);
+    }
     grant.revocationIndex = entry.getIndex();
     Arrays.stream(grant.entry.scopes()).forEach(term.openGrantsByScope::remove);
   }

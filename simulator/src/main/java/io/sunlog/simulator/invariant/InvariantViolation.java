@@ -45,7 +45,9 @@ public final class InvariantViolation extends RuntimeException {
     INVALID_INTENT,
     /** A scope was granted while another grant of it was open. */
     GRANT_REPLACED,
-    /** A grant was revoked without its holder's release while a renewal could be valid. */
+    /** A grant had too few witnesses, one confirmed it wrongly, or a read did not wait for one. */
+    INVALID_WITNESS,
+    /** A grant was revoked without a release, or without its holder's during a renewal. */
     EARLY_REVOCATION,
     /** A read returned an outdated state, and the history has no other violation. */
     OUTDATED_READ,

@@ -71,7 +71,12 @@ public final class LogMonitor {
     termLeases = new TermLeaseMonitor(membership, coverage, clocks);
     rollbacks = new RollbackAudit(this, trueClock);
     reads = new ReadMonitor(coverage, trueClock, this::getCommittedNode);
-    grants = new GrantMonitor(coverage, trueClock, reads::getCommandScope);
+    grants =
+        new GrantMonitor(
+            coverage,
+            new GrantWitnessMonitor(membership, coverage),
+            trueClock,
+            reads::getCommandScope);
     newest = new EntryNode(membership.getInitialConfiguration());
     nodes.put(newest.position, newest);
     committed.add(newest);

@@ -95,6 +95,7 @@ public final class ProcessMonitor {
     last = logs.getNode(snapshot.last.position);
     durable = last;
     promotion.observeRevert(snapshot.promotion);
+    leases.observeRevert();
     logs.observeRevert(last.position);
     reverted = true;
   }
@@ -134,7 +135,10 @@ public final class ProcessMonitor {
           promotion.requireVoter("promised to withhold its vote");
         }
       }
-      case Message.GrantConfirmation confirmation when confirmation.grants().length > 0 ->
+      case Message.GrantConfirmation confirmation
+          when confirmation.witnessedGrants().length + confirmation.leasedGrants().length > 0 ->
+          promotion.requireVoter("confirmed a grant");
+      case Message.RegionalRead read when read.witnessed() || read.leased() ->
           promotion.requireVoter("confirmed a grant");
       case Message.Heartbeat heartbeat -> {
         observeHeartbeat(heartbeat);

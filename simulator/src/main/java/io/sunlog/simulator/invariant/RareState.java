@@ -64,6 +64,9 @@ public enum RareState {
   /** A holder answered before it had applied an entry that another replica had applied. */
   REGIONAL_READ_BEHIND_COMMIT_INDEX,
   CONFLICTING_REGIONAL_READ,
+  /** A regional read followed the confirmations of all witnesses. */
+  WITNESSED_READ,
+  LEASED_REGIONAL_READ,
   GRANT_APPENDED,
   COMMAND_UNDER_INACTIVE_GRANT,
   GRANT_KEPT_OVER_HANDOFF,
@@ -71,6 +74,7 @@ public enum RareState {
   GRANT_IN_INSTALLED_SNAPSHOT,
   OWN_GRANT_IN_INSTALLED_SNAPSHOT,
   GRANT_RELEASED,
+  GRANT_RELEASED_WITHOUT_HOLDER,
   GRANT_EXPIRED,
   INTENT_APPENDED,
   INTENT_RESENT,
@@ -79,6 +83,7 @@ public enum RareState {
   /** A hold's expiry went from the leader to a holder and back. */
   EXPIRY_THROUGH_HOLDER,
   HOLDER_RESTARTED,
+  WITNESS_RESTARTED,
 
   HOLDER_FROZEN,
   EXPIRED_LEASE_CONFIRMED_AFTER_FREEZE,

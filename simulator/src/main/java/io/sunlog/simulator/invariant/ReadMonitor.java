@@ -70,6 +70,10 @@ public final class ReadMonitor {
     return !reference.getDueCommands(logTimeMillis).isEmpty();
   }
 
+  public long getQueryScope(byte[] query) {
+    return reference.getQueryScope(query);
+  }
+
   long getCommandScope(byte[] command) {
     return reference.getCommandScope(command);
   }

@@ -63,6 +63,7 @@ final class ModelGrants {
                 new OpenGrant(
                     entry.index,
                     entry.request.holder(),
+                    entry.request.witnesses(),
                     entry.request.scopes(),
                     entry.isRevoking()))
         .toList();

@@ -4,7 +4,6 @@ import io.sunlog.core.execution.session.SessionTable;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.CommandBatch;
-import io.sunlog.core.model.log.GrantTable;
 import io.sunlog.core.model.log.IntentId;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
@@ -37,7 +36,12 @@ public final class SampleData {
   private static final Payload.ClientCommand CLIENT_COMMAND =
       new Payload.ClientCommand(new ClientId(1, 7), 1, 0, new byte[] {1, 2});
 
-  private static final Payload.GrantScopes GRANT = new Payload.GrantScopes(1, 2, new long[] {5, 6});
+  private static final Payload.GrantScopes GRANT =
+      new Payload.GrantScopes(
+          List.of(new Payload.GrantScopes.Witness(1, 2), new Payload.GrantScopes.Witness(0, 3)),
+          4,
+          true,
+          new long[] {5, 6});
 
   private SampleData() {}
 
@@ -112,8 +116,8 @@ public final class SampleData {
             0),
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
         new Message.GrantProbe(2, 1, grants),
-        new Message.GrantConfirmation(1, 2, grants),
-        new Message.RegionalRead(3, grant, List.of(new byte[] {1})),
+        new Message.GrantConfirmation(1, 2, grants, grants),
+        new Message.RegionalRead(3, grant, true, true, List.of(new byte[] {1})),
         new Message.ReleaseRequest(1, grants),
         new Message.Release(1, grants));
   }
@@ -143,9 +147,14 @@ public final class SampleData {
     output.writeLong(index);
     output.writeLong(index);
     output.write(new byte[] {2, 2});
-    GrantTable grants = new GrantTable(1, List.of());
-    grants.observeEntry(LogEntry.create(3, 1, 2, GRANT));
-    GrantTable.writeGrants(grants.copyGrants(), output);
+    output.writeShort(1);
+    output.writeLong(3);
+    output.writeByte(GRANT.getHolder());
+    output.writeLong(2);
+    output.writeLong(-1);
+    output.writeShort(2);
+    output.writeLong(5);
+    output.writeLong(6);
     output.writeByte(1);
     output.writeByte(TuningPolicy.Setting.CONTROLLER_ENABLED.getCode());
     output.writeInt(1);

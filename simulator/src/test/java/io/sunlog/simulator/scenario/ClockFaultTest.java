@@ -6,6 +6,7 @@ import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.GRANT_EXPIRED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -218,7 +219,7 @@ class ClockFaultTest extends GrantScenario {
   @ValueSource(ints = {0, 40, 80})
   void stepThatTheCappedClockCountsDoesNotShortenRevocation(int delayMillis) {
     startClusterWithGrant();
-    network.dropMessages(hasType(ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER).and(hasType(ReleaseRequest.class)));
     controller.revokeGrants();
     cluster.runFor(ofMillis(500 + delayMillis));
 

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.clock.CallerTime;
 import io.sunlog.core.model.clock.ClockToken;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.ProbeReply;
 import io.sunlog.core.model.message.Message.ReadProbe;
 import io.sunlog.core.model.request.Request.ReadBarrier;
@@ -98,8 +99,10 @@ class ClockTokenTest extends GrantScenario {
   }
 
   @Test
-  void readWithoutTokenUsesNoGrant() {
+  void readWithoutTokenUsesNoLeaseOfAGrant() {
     startClusterWithGrant();
+    assertAnswered(submitReadWithoutToken(HOLDER), ReadStrategy.REGIONAL, ofMillis(22));
+    network.dropMessages(isFrom(DISTANT_WITNESS).and(hasType(Message.GrantConfirmation.class)));
 
     assertAnswered(submitReadWithoutToken(HOLDER), LEADER, ofMillis(300));
     assertAnswered(submitReadWithoutToken(NEIGHBOR), LEADER, ofMillis(300));

@@ -11,13 +11,15 @@ import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
 import java.util.Objects;
 
-/** A {@link Scenario} in which frankfurt-1 holds a regional lease on the event. */
+/** A {@link Scenario} in which frankfurt-1 holds a grant of the event. */
 abstract class GrantScenario extends Scenario {
   static final int HOLDER = FRANKFURT_1;
   static final int NEIGHBOR = FRANKFURT_2;
+  static final int DISTANT_WITNESS = LONDON_1;
   static final int OTHER_SEAT = 1;
   static final long SCOPE = computeScope(EVENT_ID);
 
@@ -37,6 +39,11 @@ abstract class GrantScenario extends Scenario {
     controller.requestGrant(holder, SCOPE);
     cluster.awaitEvent(GRANT_APPENDED);
     cluster.runFor(ofMillis(600));
+  }
+
+  SimulatedReplica awaitIdleDisk(int replica) {
+    cluster.awaitCondition("an idle disk", getReplica(replica)::isDiskIdle);
+    return getReplica(replica);
   }
 
   /** Returns the intent numbers of the applied entries, in log order. */

@@ -79,7 +79,8 @@ class GrantedWriteTest extends GrantScenario {
     cluster.runFor(ofSeconds(4));
 
     assertLoadSucceeded(MAX_HOLDER_FAILURE_DELAY);
-    assertThat(getEvents(GRANT_EXPIRED)).hasSize(1);
+    // A restarted holder releases the grant of its earlier start.
+    assertThat(getEvents(fault == HolderFault.RESTART ? GRANT_RELEASED : GRANT_EXPIRED)).hasSize(1);
     assertThat(otherWrites)
         .allSatisfy(write -> assertThat(awaitOk(write).getLatency()).isLessThan(ofMillis(40)));
     healAndCheckHistory();
@@ -173,9 +174,9 @@ class GrantedWriteTest extends GrantScenario {
   void lostIntentIsSentAgainAlthoughItsGatewayIsDead() {
     startClusterWithGrant();
     Rule intents = network.dropMessages(isFrom(HOLDER).and(hasType(Propose.class)));
-    submitOrder(LONDON_1, SEAT);
+    submitOrder(LONDON_2, SEAT);
     pollUntil("the intent", () -> intents.getMatchCount() > 0);
-    getReplica(LONDON_1).killProcess();
+    getReplica(LONDON_2).killProcess();
     intents.releaseMessages();
     cluster.runFor(ofSeconds(2));
 

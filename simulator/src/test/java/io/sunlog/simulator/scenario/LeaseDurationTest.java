@@ -5,6 +5,7 @@ import static io.sunlog.core.state.context.ProtocolEvent.GRANT_EXPIRED;
 import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -78,7 +79,7 @@ class LeaseDurationTest extends GrantScenario {
     grantEvent(HOLDER);
     network.delayOneWay(LONDON_2, TOKYO_1, ofMillis(700));
     cluster.runFor(ofSeconds(3));
-    network.dropMessages(hasType(Message.ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER).and(hasType(Message.ReleaseRequest.class)));
 
     cluster.submitRequest(TOKYO_1, new MoveLeader(TOKYO_2));
     long handoffNanos = cluster.awaitEvent(HANDOFF_STARTED).timeNanos();

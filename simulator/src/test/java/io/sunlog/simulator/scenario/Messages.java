@@ -75,6 +75,7 @@ final class Messages {
         heartbeat.election(),
         heartbeat.roundTripMicros(),
         heartbeat.jitterMillis(),
+        heartbeat.streamsId(),
         heartbeat.syncMicros(),
         heartbeat.load(),
         heartbeat.monitoring(),

@@ -21,13 +21,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.message.Message.AppendAccepted;
+import io.sunlog.core.model.message.Message.GrantConfirmation;
 import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.model.message.Message.HeartbeatReply;
 import io.sunlog.core.model.message.Message.LogChunkRequest;
 import io.sunlog.core.model.message.Message.Propose;
+import io.sunlog.core.model.message.Message.Release;
 import io.sunlog.core.model.message.Message.ReleaseRequest;
 import io.sunlog.core.model.message.Message.SnapshotOffer;
 import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -39,6 +42,7 @@ import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedTopology;
 import io.sunlog.simulator.invariant.MachineClock;
 import io.sunlog.simulator.invariant.RareState;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -96,7 +100,7 @@ class RegionalReadTest extends GrantScenario {
   @Test
   void intentOutlastsEveryTimeout() {
     startClusterWithGrant();
-    network.dropMessages(hasType(ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER, NEIGHBOR).and(hasType(ReleaseRequest.class)));
     network.dropMessages(isTo(HOLDER).and(carriesEntry(LogEntry::isClientCommand)));
     Call sale = sellSeat(NEIGHBOR, SEAT);
     List<Call> reads = pollSeat(NEIGHBOR);
@@ -144,7 +148,7 @@ class RegionalReadTest extends GrantScenario {
     // Without a proxy, the two replicas execute their reads themselves.
     network.dropMessages(
         isTo(HOLDER, NEIGHBOR).and(not(isRenewal)).and(crossesBoundaryOf(HOLDER, NEIGHBOR)));
-    cluster.runFor(ofMillis(550));
+    cluster.runFor(Duration.ofNanos(Timeouts.CONTACT_TIMEOUT_NANOS).plusMillis(15));
 
     renewals.releaseMessages();
     cluster.runFor(ofMillis(1));
@@ -160,7 +164,7 @@ class RegionalReadTest extends GrantScenario {
     useShortLinks();
     builder.setLimits(SmallLimits.LIMITS);
     startClusterWithGrant();
-    network.dropMessages(hasType(ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER, NEIGHBOR).and(hasType(ReleaseRequest.class)));
     network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
     Rule offers = network.holdMessages(hasType(SnapshotOffer.class));
     Rule requests = network.holdMessages(hasType(LogChunkRequest.class));
@@ -213,7 +217,7 @@ class RegionalReadTest extends GrantScenario {
     startClusterWithGrant();
     getReplica(TOKYO_1).setClockRate(1);
     applyToReplicas(replica -> replica.setClockRate(MachineClock.MIN_RATE), HOLDER, NEIGHBOR);
-    network.dropMessages(hasType(ReleaseRequest.class));
+    network.dropMessages(isTo(HOLDER, NEIGHBOR).and(hasType(ReleaseRequest.class)));
     // The holder's heartbeats still arrive, and each reply could renew the grant.
     network.dropMessages(isFrom(HOLDER).and(isTo(TOKYO_1)).and(not(hasType(Heartbeat.class))));
     network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
@@ -270,6 +274,7 @@ class RegionalReadTest extends GrantScenario {
   @ValueSource(ints = {HOLDER, NEIGHBOR})
   void readNeedsRenewalOnBothReplicas(int unrenewed) {
     startClusterWithGrant();
+    preventWitnessedReads();
     network.dropMessages(
         isFrom(TOKYO_1)
             .and(isTo(unrenewed))
@@ -284,10 +289,11 @@ class RegionalReadTest extends GrantScenario {
   @ValueSource(ints = {HOLDER, NEIGHBOR})
   void readNeedsTermLeaseOnBothReplicas(int unleased) {
     startClusterWithGrant();
+    preventWitnessedReads();
     network.dropMessages(
         isTo(unleased)
             .and(hasType(HeartbeatReply.class))
-            .and(not(isFrom(TOKYO_1, HOLDER, NEIGHBOR))));
+            .and(not(isFrom(TOKYO_1, HOLDER, NEIGHBOR, DISTANT_WITNESS))));
     cluster.runFor(ofSeconds(1));
 
     assertNoRegionalRead();
@@ -375,15 +381,20 @@ class RegionalReadTest extends GrantScenario {
   void restartedHolderDoesNotUseGrantOfItsEarlierStart() {
     useShortLinks();
     startClusterWithGrant();
+    Rule releases = network.holdMessages(hasType(Release.class));
     getReplica(HOLDER).restartProcess();
     cluster.awaitReady();
     cluster.runFor(ofMillis(50));
     assertThat(cluster.getHolders(HOLDER)).containsExactly(HOLDER);
 
     assertNoRegionalRead();
-    sellSeat(HOLDER, SEAT);
+    Call sale = submitOrder(HOLDER, SEAT);
+    cluster.runFor(ofMillis(100));
+    assertThat(sale.isDone()).isFalse();
+    releases.releaseMessages();
 
-    assertThat(getEvents(GRANT_EXPIRED)).hasSize(1);
+    awaitOk(sale);
+    assertThat(cluster.getHolders(TOKYO_1)).isEmpty();
     assertThat(getAppliedIntentNumbers()).isEmpty();
     healAndCheckHistory();
   }
@@ -401,5 +412,9 @@ class RegionalReadTest extends GrantScenario {
     assertThat(getCount(RareState.GRANT_ENDED_BY_ELECTION)).isPositive();
     assertNoReadIsAnswered(HOLDER, NEIGHBOR);
     healAndCheckHistory();
+  }
+
+  private void preventWitnessedReads() {
+    network.dropMessages(isFrom(DISTANT_WITNESS).and(hasType(GrantConfirmation.class)));
   }
 }

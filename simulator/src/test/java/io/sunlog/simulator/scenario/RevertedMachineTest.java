@@ -528,9 +528,4 @@ class RevertedMachineTest extends GrantScenario {
                     envelope.message().getLane() == Lane.BULK
                         || carriesEntry(_ -> true).test(envelope)));
   }
-
-  private SimulatedReplica awaitIdleDisk(int replica) {
-    cluster.awaitCondition("an idle disk", getReplica(replica)::isDiskIdle);
-    return getReplica(replica);
-  }
 }

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.controller.WitnessSelector;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
@@ -7,6 +8,7 @@ import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
+import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,9 +33,21 @@ final class ScriptedController implements Controller {
     this.quorumReaders = quorumReaders;
   }
 
-  /** Puts the grant into the next plan only. */
+  /** Requests a grant with the witnesses that the real controller chooses on the paired layout. */
   void requestGrant(int holder, long... scopes) {
-    grantRequests.add(new GrantRequest(holder, scopes));
+    SimulatedTopology topology = SimulatedTopology.createPaired();
+    int witnesses =
+        new WitnessSelector(topology.membership())
+            .chooseWitnesses(
+                holder,
+                topology.roundTripMicros()[holder],
+                ReplicaSets.ofAll(Scenario.REPLICA_COUNT));
+    requestGrant(new GrantRequest(holder, witnesses, scopes));
+  }
+
+  /** Puts {@code request} into the next plan only. */
+  void requestGrant(GrantRequest request) {
+    grantRequests.add(request);
   }
 
   /** Revokes the open grants, in every plan until there are none or a new one is requested. */

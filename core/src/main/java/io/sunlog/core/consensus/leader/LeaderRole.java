@@ -333,7 +333,9 @@ public final class LeaderRole {
         tuner.recordForcedMove(target, "log replay");
         handOff(replicator, target, "the leader is still replaying its log");
       }
-    } else if (!handOffIfSlow(replicator, isEligible) && replicator.isEstablished()) {
+    } else if (!handOffIfSlow(replicator, isEligible)
+        && !leaveIfRevocationIsBlocked(active, isEligible)
+        && replicator.isEstablished()) {
       active.appendDueEntries();
       active.getGrantor().advanceTime();
       if ((!local.drain().isStarted() || !handOffForDrain(active, isEligible))
@@ -389,6 +391,25 @@ public final class LeaderRole {
     tuner.recordForcedMove(target, "slow leader");
     handOff(replicator, target, "the leader responds slowly");
     return true;
+  }
+
+  /**
+   * Returns whether it has handed off or stepped down. Writes to a grant's scopes wait for a
+   * release, and a peer that reaches an election quorum reaches one of the witnesses.
+   */
+  private boolean leaveIfRevocationIsBlocked(Leadership active, IntPredicate isEligible) {
+    if (!active.getGrantor().isRevocationBlocked()) {
+      return false;
+    }
+    String reason = "no witness of a grant replies to the leader";
+    int target = findSuccessor(isEligible);
+    if (target != Membership.NO_REPLICA) {
+      tuner.recordForcedMove(target, "unreachable witnesses");
+      handOff(active.getReplicator(), target, reason);
+    } else if (local.peers().canElectWithoutThisReplica()) {
+      resignLeadership(active, reason);
+    }
+    return !isLeading();
   }
 
   /** Returns the nearest eligible peer, which is excluded from leading only if all of them are. */

@@ -74,7 +74,7 @@ final class Leadership {
     this.applier = applier;
     this.replicator = replicator;
     quorumChanger = new QuorumChanger(context, log, replicator, applier);
-    grantor = new Grantor(context, local, applier, replicator, holder);
+    grantor = new Grantor(context, local, applier, replicator, holder.getWitness());
     appendedBatches = new AppendedBatches(context.getReplicaCount());
     executionWindow = new ExecutionWindow(context, local, applier);
     health = new LeaderHealth(context, local, applier, replicator, firstEntry);

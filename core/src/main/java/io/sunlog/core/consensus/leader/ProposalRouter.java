@@ -3,6 +3,7 @@ package io.sunlog.core.consensus.leader;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.consensus.lease.LeaseHolder;
+import io.sunlog.core.consensus.lease.RoutedProposals;
 import io.sunlog.core.consensus.replication.Pacing;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.Grant;
@@ -29,6 +30,7 @@ final class ProposalRouter {
   private final ReplicaContext context;
   private final LocalState local;
   private final LeaseHolder holder;
+  private final RoutedProposals routed;
   private final ProposalQueue incoming;
 
   /** Batches that wait for a grant's entry or revocation, without delaying any other. */
@@ -44,6 +46,7 @@ final class ProposalRouter {
     this.context = context;
     this.local = local;
     this.holder = holder;
+    routed = new RoutedProposals(context, holder.getWitness());
     incoming = new ProposalQueue(context);
     deferred = new ProposalQueue(context);
     outgoing = new ProposalQueue[context.getReplicaCount()];
@@ -111,6 +114,7 @@ final class ProposalRouter {
   private void requeueProposals() {
 
     holder.resendIntents(incoming::addProposal);
+    routed.resendLostProposals(incoming::addProposal);
     long changeCount = local.log().getGrants().getChangeCount();
     if (sinceRetry.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)
         || changeCount != observedChangeCount) {
@@ -241,6 +245,7 @@ final class ProposalRouter {
   }
 
   private void sendToHolder(Grant grant, Proposal proposal) {
+    routed.addProposal(grant, proposal);
     IntentId request = new IntentId(grant.getPosition(), IntentId.UNREGISTERED);
     outgoing[grant.getHolder()].addProposal(
         new Proposal(proposal.batch(), request, proposal.hopCount() + 1));

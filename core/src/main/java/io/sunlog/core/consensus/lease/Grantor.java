@@ -14,18 +14,21 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.GrantRequest;
+import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.OpenGrant;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Grants, renews and revokes regional leases for one leadership. */
+/** Appends, renews and revokes grants for one leadership. */
 public final class Grantor {
   /** How long a connected holder may lag before its grants are revoked. */
   private static final long HOLDER_LAG_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
@@ -36,24 +39,40 @@ public final class Grantor {
   /** No scope is granted for this long after a global command, as the next would revoke it. */
   private static final long GLOBAL_COMMAND_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND;
 
-  /** A holder that releases a grant unasked may be draining, which its next heartbeat shows. */
+  /** How long a leader may wait for the first release of a grant before it is replaced. */
+  private static final long RELEASE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  /** A witness that releases a grant unasked may be draining, which its next heartbeat shows. */
   private static final long RELEASE_BACKOFF_NANOS = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
+
+  private static final class Revocation {
+    final ReplicaContext.MinimumWait releaseWait;
+    final ReplicaContext.MinimumWait leaseWait;
+
+    /** The set of witnesses that have released the grant. */
+    int releasers = ReplicaSets.EMPTY;
+
+    Revocation(ReplicaContext.MinimumWait releaseWait, ReplicaContext.MinimumWait leaseWait) {
+      this.releaseWait = releaseWait;
+      this.leaseWait = leaseWait;
+    }
+  }
 
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final Replicator replicator;
-  private final LeaseHolder ownHolder;
+  private final GrantWitness ownWitness;
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceGlobalCommand;
   private final ReplicaContext.Stopwatch[] sinceInSync;
   private final ReplicaContext.Stopwatch[] sinceUnrequestedRelease;
 
   /**
-   * The grants that are no longer renewed, by index, with the wait for their expiry. A predecessor
-   * may have renewed any grant until its handoff, so its revocations start again.
+   * The grants that are being revoked, by index. A predecessor may have renewed any leased grant
+   * until its handoff, so its revocations start again.
    */
-  private final Map<Long, ReplicaContext.MinimumWait> revocations = new HashMap<>();
+  private final Map<Long, Revocation> revocations = new HashMap<>();
 
   /** Lasts until all renewals so far have expired. A predecessor's may have any duration. */
   private final ReplicaContext.MinimumWait renewalWait;
@@ -69,12 +88,12 @@ public final class Grantor {
       LocalState local,
       Applier applier,
       Replicator replicator,
-      LeaseHolder ownHolder) {
+      GrantWitness ownWitness) {
     this.context = context;
     this.local = local;
     this.applier = applier;
     this.replicator = replicator;
-    this.ownHolder = ownHolder;
+    this.ownWitness = ownWitness;
     sinceScan = context.createStopwatch();
     sinceGlobalCommand = context.createStopwatch();
     renewalWait = context.startMinimumWait(Timeouts.MAX_LEASE_NANOS);
@@ -84,11 +103,11 @@ public final class Grantor {
     Arrays.setAll(sinceUnrequestedRelease, _ -> context.createStopwatch());
   }
 
-  /** Renews the grants for the present lease duration, and returns their ascending indexes. */
+  /** Renews the leased grants for the present duration, and returns their ascending indexes. */
   public long[] renewGrants() {
     renewalWait.extendTo(local.terms().getLeaseNanos());
     return getGrants().stream()
-        .filter(grant -> !isRevoking(grant))
+        .filter(grant -> grant.isLeased() && !isRevoking(grant))
         .mapToLong(Grant::getIndex)
         .toArray();
   }
@@ -98,12 +117,24 @@ public final class Grantor {
         .map(
             grant ->
                 new OpenGrant(
-                    grant.getIndex(), grant.getHolder(), grant.getScopes(), isRevoking(grant)))
+                    grant.getIndex(),
+                    grant.getHolder(),
+                    grant.getWitnesses(),
+                    grant.getScopes(),
+                    isRevoking(grant)))
         .toList();
   }
 
   public boolean isRevoking(Grant grant) {
     return revocations.containsKey(grant.getIndex());
+  }
+
+  /** Returns whether no witness of a grant has released it, long after the first request. */
+  public boolean isRevocationBlocked() {
+    return revocations.values().stream()
+        .anyMatch(
+            revocation ->
+                revocation.releasers == ReplicaSets.EMPTY && revocation.releaseWait.hasEnded());
   }
 
   /**
@@ -115,7 +146,7 @@ public final class Grantor {
     return getGrants().stream()
         .anyMatch(
             grant ->
-                !ownHolder.canReachHolder(grant)
+                !canReachHolder(grant)
                     || !ReplicaSets.contains(replicasSeenInSync, grant.getHolder()));
   }
 
@@ -124,11 +155,13 @@ public final class Grantor {
     for (long index : plan.revokedGrants()) {
       Grant grant = findGrant(replicator.getTerm(), index);
       if (grant != null) {
-        startRevocation(grant);
+        advanceRevocation(grant, ReplicaSets.EMPTY);
       }
     }
     plan.newGrants().forEach(this::appendGrant);
-    requestReleases();
+    if (!plan.revokedGrants().isEmpty()) {
+      requestReleases();
+    }
   }
 
   /**
@@ -138,28 +171,26 @@ public final class Grantor {
   public boolean admitGlobalCommand() {
     sinceGlobalCommand.restart();
     if (!getGrants().stream().allMatch(this::isRevoking)) {
-      List.copyOf(getGrants()).forEach(this::startRevocation);
+      List.copyOf(getGrants()).forEach(grant -> advanceRevocation(grant, ReplicaSets.EMPTY));
       requestReleases();
     }
     return getGrants().isEmpty();
   }
 
-  public void handleRelease(int sender, long senderBootId, Message.Release release) {
+  /** A later start of a witness releases a grant too, as the one that it names has ended. */
+  public void handleRelease(int sender, Message.Release release) {
     for (long index : release.grants()) {
       Grant grant = findGrant(release.term(), index);
-      if (grant != null && grant.getHolder() == sender && grant.getHolderBootId() == senderBootId) {
+      if (grant != null && ReplicaSets.contains(grant.getWitnesses(), sender)) {
         if (!isRevoking(grant)) {
           sinceUnrequestedRelease[sender].restart();
         }
-        appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
+        advanceRevocation(grant, ReplicaSets.of(sender));
       }
     }
   }
 
-  /**
-   * Activates grants, revokes those of failed holders, and ends the revocations whose leases have
-   * expired.
-   */
+  /** Activates grants, revokes those of failed holders, and repeats the requests for releases. */
   public void advanceTime() {
     if (!sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS / 2)) {
       return;
@@ -171,19 +202,25 @@ public final class Grantor {
       }
     }
     for (Grant grant : List.copyOf(getGrants())) {
-      ReplicaContext.MinimumWait revocation = revocations.get(grant.getIndex());
-      if (ownHolder.hasReleased(grant)) {
-        appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
-      } else if (revocation != null && revocation.hasEnded()) {
-        appendRevocation(grant, ProtocolEvent.GRANT_EXPIRED);
-      } else if (!isAllowed()
-          || !ownHolder.canReachHolder(grant)
-          || sinceInSync[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT_NANOS)) {
-        startRevocation(grant);
-      } else if (revocation == null) {
+      if (isRevoking(grant) || isUnusable(grant)) {
+        advanceRevocation(grant, ReplicaSets.EMPTY);
+      } else {
         activateIfDue(grant);
       }
     }
+    requestReleases();
+  }
+
+  private boolean isUnusable(Grant grant) {
+    return !isAllowed()
+        || grant.isLeased() != applier.getPolicy().leasesEnabled()
+        || ownWitness.hasReleased(grant)
+        || !canReachHolder(grant)
+        || sinceInSync[grant.getHolder()].hasElapsed(HOLDER_LAG_TIMEOUT_NANOS);
+  }
+
+  private boolean canReachHolder(Grant grant) {
+    return ownWitness.canReachWitness(grant, grant.getHolder());
   }
 
   private Collection<Grant> getGrants() {
@@ -213,10 +250,7 @@ public final class Grantor {
     int holder = request.holder();
     if (!isAllowed()
         || !sinceGlobalCommand.hasElapsed(GLOBAL_COMMAND_BACKOFF_NANOS)
-        || holder < 0
-        || holder >= context.getReplicaCount()
-        || !isInSync(holder)
-        || !sinceUnrequestedRelease[holder].hasElapsed(RELEASE_BACKOFF_NANOS)
+        || !hasUsableWitnesses(request)
         || getGrants().size() >= Grant.MAX_OPEN_COUNT) {
       return;
     }
@@ -231,16 +265,57 @@ public final class Grantor {
             .limit(Grant.MAX_SCOPE_COUNT)
             .toArray();
     if (scopes.length > 0) {
-      long bootId =
-          holder == context.getSelf() ? context.getBootId() : local.peers().getBootId(holder);
-      long index =
-          local
-              .log()
-              .appendNew(replicator.getTerm(), new Payload.GrantScopes(holder, bootId, scopes));
+      long index = local.log().appendNew(replicator.getTerm(), createEntry(request, scopes));
       context.reportEvent(
           ProtocolEvent.GRANT_APPENDED,
           scopes.length + " scopes to " + context.getReplicaId(holder) + " at index " + index);
     }
+  }
+
+  /** Every election quorum must include a witness. */
+  private boolean hasUsableWitnesses(GrantRequest request) {
+    int holder = request.holder();
+    int witnesses = request.witnesses();
+    if (holder < 0
+        || holder >= context.getReplicaCount()
+        || !ReplicaSets.contains(witnesses, holder)
+        || (witnesses & ~ReplicaSets.ofAll(context.getReplicaCount())) != 0
+        || ReplicaSets.countMembers(witnesses)
+            != context.getMembership().getTermConfirmationQuorum()) {
+      return false;
+    }
+    return witnesses
+        == ReplicaSets.filterMembers(
+            witnesses,
+            witness ->
+                isInSync(witness)
+                    && sinceUnrequestedRelease[witness].hasElapsed(RELEASE_BACKOFF_NANOS)
+                    && (holder == context.getSelf()
+                        || local
+                            .peers()
+                            .isConnected(
+                                holder,
+                                heartbeat ->
+                                    heartbeat.roundTripMicros()[witness]
+                                        != Observation.UNREACHABLE)));
+  }
+
+  private Payload.GrantScopes createEntry(GrantRequest request, long[] scopes) {
+    List<Payload.GrantScopes.Witness> starts = new ArrayList<>();
+    for (int replica = 0; replica < context.getReplicaCount(); replica++) {
+      if (ReplicaSets.contains(request.witnesses(), replica)) {
+        long bootId =
+            replica == context.getSelf() ? context.getBootId() : local.peers().getBootId(replica);
+        starts.add(
+            replica == request.holder() ? 0 : starts.size(),
+            new Payload.GrantScopes.Witness(replica, bootId));
+      }
+    }
+    long streamsId =
+        request.holder() == context.getSelf()
+            ? local.peers().getStreamsId()
+            : Objects.requireNonNull(local.peers().getLastHeartbeat(request.holder())).streamsId();
+    return new Payload.GrantScopes(starts, streamsId, applier.getPolicy().leasesEnabled(), scopes);
   }
 
   /** Waits for the commands that the holder's region sent before it received {@code grant}. */
@@ -257,23 +332,49 @@ public final class Grantor {
     }
   }
 
-  private void startRevocation(Grant grant) {
-    // A revocation rests on one clock, so it also allows for a step that the capped clock counts.
+  private Revocation startRevocation(Grant grant) {
+    // An expiry rests on one clock, so it also allows for a step that the capped clock counts.
     long waitNanos = renewalWait.getRemainingNanos() + ReplicaTime.MAX_STEP_NANOS;
-    revocations.computeIfAbsent(grant.getIndex(), _ -> context.startMinimumWait(waitNanos));
-    ownHolder.releaseGrant(grant.getPosition());
+    Revocation revocation =
+        new Revocation(
+            context.startMinimumWait(RELEASE_TIMEOUT_NANOS), context.startMinimumWait(waitNanos));
+    if (ReplicaSets.contains(grant.getWitnesses(), context.getSelf())
+        && ownWitness.releaseGrant(grant.getPosition())) {
+      revocation.releasers = ReplicaSets.of(context.getSelf());
+    }
+    return revocation;
+  }
+
+  /**
+   * Starts or continues the revocation of {@code grant}, which the set {@code releasers} has just
+   * released. Any release ends the witnessed reads, but only the holder's or the expiry ends the
+   * leased ones.
+   */
+  private void advanceRevocation(Grant grant, int releasers) {
+    Revocation revocation =
+        revocations.computeIfAbsent(grant.getIndex(), _ -> startRevocation(grant));
+    revocation.releasers |= releasers;
+    if (revocation.releasers == ReplicaSets.EMPTY) {
+      return;
+    }
+    if (!grant.isLeased() || ReplicaSets.contains(revocation.releasers, grant.getHolder())) {
+      appendRevocation(grant, ProtocolEvent.GRANT_RELEASED);
+    } else if (revocation.leaseWait.hasEnded()) {
+      appendRevocation(grant, ProtocolEvent.GRANT_EXPIRED);
+    }
   }
 
   private void requestReleases() {
     for (int peer = 0; peer < context.getReplicaCount() && !revocations.isEmpty(); peer++) {
-      int holder = peer;
+      int witness = peer;
       long[] indexes =
           getGrants().stream()
-              .filter(grant -> grant.getHolder() == holder && isRevoking(grant))
+              .filter(
+                  grant -> ReplicaSets.contains(grant.getWitnesses(), witness) && isRevoking(grant))
               .mapToLong(Grant::getIndex)
               .toArray();
-      if (indexes.length > 0 && holder != context.getSelf()) {
-        context.sendMessage(holder, new Message.ReleaseRequest(replicator.getTerm(), indexes));
+      if (indexes.length > 0 && witness != context.getSelf()) {
+        context.sendMessage(witness, new Message.ReleaseRequest(replicator.getTerm(), indexes));
       }
     }
   }

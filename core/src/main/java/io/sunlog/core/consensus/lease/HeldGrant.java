@@ -31,7 +31,6 @@ final class HeldGrant {
   private long lastNumber;
   private long lastAppendedNumber;
   private long sizeBytes;
-  private boolean released;
 
   HeldGrant(
       ReplicaContext context, Applier applier, LogPosition position, ConflictWaits.Meter meter) {
@@ -49,12 +48,8 @@ final class HeldGrant {
     return sizeBytes;
   }
 
-  boolean isReleased() {
-    return released;
-  }
-
-  void release() {
-    released = true;
+  long getLastNumber() {
+    return lastNumber;
   }
 
   /** Registers {@code batch}, and returns the proposal that the leader may append. */
@@ -103,9 +98,9 @@ final class HeldGrant {
     waits.removeThrough(applied.getLastIntentNumber());
   }
 
-  /** Answers each of {@code reads} once no present intent can change its answer. */
-  void offerReads(SelectedQueries reads) {
-    waits.offerReads(reads, lastNumber);
+  /** Answers each of {@code reads} once no intent up to {@code number} can change its answer. */
+  void offerReads(SelectedQueries reads, long number) {
+    waits.offerReads(reads, number);
   }
 
   private Proposal createProposal(Intent intent) {

@@ -5,7 +5,6 @@ import io.sunlog.core.execution.machine.SelectedQueries;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.LogPosition;
-import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
@@ -13,24 +12,33 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.LoadMeter;
 import io.sunlog.core.state.context.ReplicaContext;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds this replica's regional leases.
+ * Holds this replica's grants.
  *
  * <p>The leader appends a command on a scope of an active grant only after it was registered here
  * as an intent. The applied state and the intents therefore cover every write that could have
  * committed.
  */
 public final class LeaseHolder {
+  /**
+   * Queries that have arrived under {@code grant}.
+   *
+   * @param leased whether a lease replaces the confirmations of the other witnesses
+   * @param lastIntentNumber the last one at their arrival. Later intents are concurrent with them
+   */
+  public record Reads(
+      SelectedQueries queries, LogPosition grant, boolean leased, long lastIntentNumber) {}
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final Leases leases;
+  private final GrantWitness witness;
   private final LoadMeter loadMeter;
   private final ReplicaContext.Stopwatch sinceScan;
 
@@ -45,27 +53,34 @@ public final class LeaseHolder {
       LocalState local,
       Applier applier,
       Leases leases,
+      GrantWitness witness,
       LoadMeter loadMeter) {
     this.context = context;
     this.local = local;
     this.applier = applier;
     this.leases = leases;
+    this.witness = witness;
     this.loadMeter = loadMeter;
     sinceScan = context.createStopwatch();
   }
 
-  /** Returns whether {@code grant} names this start of this replica. */
-  public boolean isOwnGrant(Grant grant) {
-    return grant.getHolder() == context.getSelf() && grant.getHolderBootId() == context.getBootId();
+  public GrantWitness getWitness() {
+    return witness;
   }
 
-  /** Returns whether the start that {@code grant} names is this replica or a connected peer. */
+  /** Returns whether {@code grant} names this start of this replica. */
+  public boolean isOwnGrant(Grant grant) {
+    return grant.getHolder() == context.getSelf()
+        && witness.canReachWitness(grant, context.getSelf());
+  }
+
+  /**
+   * Returns whether the start that holds {@code grant} is this replica or a connected peer. A
+   * witness that has released the grant no longer uses that peer, which may have just failed.
+   */
   public boolean canReachHolder(Grant grant) {
-    int holder = grant.getHolder();
-    return holder == context.getSelf()
-        ? isOwnGrant(grant)
-        : local.peers().isConnected(holder)
-            && local.peers().getBootId(holder) == grant.getHolderBootId();
+    return isOwnGrant(grant)
+        || (witness.canReachWitness(grant, grant.getHolder()) && !witness.hasReleased(grant));
   }
 
   /** Registers {@code batch} under this replica's {@code grant}. Returns null if it is full. */
@@ -77,48 +92,24 @@ public final class LeaseHolder {
     return Objects.requireNonNull(findHeldGrant(grant.getPosition())).registerIntent(batch);
   }
 
+  /** Notes the arrival of {@code queries}. Returns null unless this replica holds {@code grant}. */
+  public @Nullable Reads admitReads(SelectedQueries queries, LogPosition grant, boolean leased) {
+    HeldGrant held = findHeldGrant(grant);
+    return held == null ? null : new Reads(queries, grant, leased, held.getLastNumber());
+  }
+
   /**
-   * Answers {@code reads} if this replica can confirm {@code grant} too, and otherwise leaves them
-   * to another strategy. Another replica has confirmed the grant since they arrived.
+   * Answers {@code reads} if this replica can confirm their grant too, and otherwise leaves them to
+   * another strategy. The other replicas have confirmed it since the reads arrived.
    */
-  public void offerReads(SelectedQueries reads, LogPosition grant) {
-    HeldGrant held = findHeldGrant(grant);
+  public void offerReads(Reads reads) {
+    HeldGrant held = findHeldGrant(reads.grant());
     if (held != null
-        && !held.isReleased()
-        && hasAppliedActivation(grant)
-        && leases.confirmsGrant(grant)) {
-      held.offerReads(reads);
+        && witness.confirmsGrant(reads.grant())
+        && hasAppliedActivation(reads.grant())
+        && (!reads.leased() || leases.confirmsGrant(reads.grant()))) {
+      held.offerReads(reads.queries(), reads.lastIntentNumber());
     }
-  }
-
-  /** Stops answering reads under {@code grant} permanently, if this replica holds it. */
-  public void releaseGrant(LogPosition grant) {
-    HeldGrant held = findHeldGrant(grant);
-    if (held != null) {
-      held.release();
-    }
-  }
-
-  /** Releases all open grants of this replica, and returns whether it has any. */
-  public boolean releaseAllGrants() {
-    List<Grant> ownGrants =
-        local.log().getGrants().getGrants(local.terms().getTerm()).stream()
-            .filter(this::isOwnGrant)
-            .toList();
-    ownGrants.forEach(grant -> releaseGrant(grant.getPosition()));
-    return !ownGrants.isEmpty();
-  }
-
-  public boolean hasReleased(Grant grant) {
-    HeldGrant held = heldGrants.get(grant.getPosition());
-    return held != null && held.isReleased();
-  }
-
-  public void handleReleaseRequest(Message.ReleaseRequest request) {
-    for (long index : request.grants()) {
-      releaseGrant(new LogPosition(request.term(), index));
-    }
-    announceReleases();
   }
 
   /** Passes to {@code output} the intents to send again. A new leader gets them before new ones. */
@@ -134,7 +125,6 @@ public final class LeaseHolder {
           Objects.requireNonNull(findOwnGrant(held.getPosition())), leaderChanged, output);
     }
     updateIntentBytes();
-    announceReleases();
   }
 
   /** Drops the applied intents, and answers the reads that waited for them. */
@@ -155,19 +145,6 @@ public final class LeaseHolder {
     }
   }
 
-  /** Repeats until the revocation arrives, as a later leader knows of no earlier release. */
-  private void announceReleases() {
-    int leader = local.terms().getLeader();
-    long[] indexes =
-        heldGrants.values().stream()
-            .filter(held -> held.isReleased() && findOwnGrant(held.getPosition()) != null)
-            .mapToLong(held -> held.getPosition().index())
-            .toArray();
-    if (indexes.length > 0 && leader != Membership.NO_REPLICA && leader != context.getSelf()) {
-      context.sendMessage(leader, new Message.Release(local.terms().getTerm(), indexes));
-    }
-  }
-
   private @Nullable HeldGrant findHeldGrant(LogPosition position) {
     return findOwnGrant(position) == null
         ? null
@@ -177,10 +154,7 @@ public final class LeaseHolder {
   }
 
   private @Nullable Grant findOwnGrant(LogPosition position) {
-    Grant grant =
-        position.term() == local.terms().getTerm()
-            ? local.log().getGrants().findByPosition(position)
-            : null;
+    Grant grant = witness.findOpenGrant(position);
     return grant != null && isOwnGrant(grant) ? grant : null;
   }
 }

@@ -297,7 +297,9 @@ public final class AppliedState {
             position,
             input.readLong(),
             new QuorumConfiguration(input.readByte(), input.readByte()),
-            GrantTable.readGrants(position.term(), input));
+            version >= 4
+                ? GrantTable.readGrants(position.term(), input)
+                : GrantTable.readUnwitnessedGrants(position.term(), input));
     OperatorState operatorState =
         version >= 4
             ? OperatorState.readState(input)

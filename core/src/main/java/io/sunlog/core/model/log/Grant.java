@@ -2,7 +2,9 @@ package io.sunlog.core.model.log;
 
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
-/** An open regional lease, as a prefix of the log determines it. */
+import io.sunlog.core.model.support.ReplicaSets;
+
+/** An open grant, as a prefix of the log determines it. */
 public final class Grant {
   /** The open grants. With {@link #MAX_SCOPE_COUNT} it bounds the granted scopes. */
   public static final int MAX_OPEN_COUNT = 256;
@@ -13,16 +15,21 @@ public final class Grant {
   /** The last intent number of a grant that is not active. */
   static final long INACTIVE = -1;
 
-  /** An immutable description of a grant. */
-  public record Summary(long index, int holder, int scopeCount) {}
+  /** An immutable description of a grant. {@code witnesses} is a set of replicas. */
+  public record Summary(long index, int holder, int witnesses, int scopeCount) {}
 
   private final LogPosition position;
   private final Payload.GrantScopes entry;
+  private final int witnesses;
   private long lastIntentNumber;
 
   Grant(LogPosition position, Payload.GrantScopes entry, long lastIntentNumber) {
     this.position = position;
     this.entry = entry;
+    witnesses =
+        entry.witnesses().stream()
+            .mapToInt(start -> ReplicaSets.of(start.replica()))
+            .reduce(ReplicaSets.EMPTY, (first, second) -> first | second);
     this.lastIntentNumber = lastIntentNumber;
   }
 
@@ -36,11 +43,34 @@ public final class Grant {
   }
 
   public int getHolder() {
-    return entry.holder();
+    return entry.getHolder();
   }
 
-  public long getHolderBootId() {
-    return entry.holderBootId();
+  /** Returns the set of the witnesses, which includes the holder. */
+  public int getWitnesses() {
+    return witnesses;
+  }
+
+  /** Returns the boot id of the start of {@code witness} that this grant names. */
+  public long getBootId(int witness) {
+    for (Payload.GrantScopes.Witness start : entry.witnesses()) {
+      if (start.replica() == witness) {
+        return start.bootId();
+      }
+    }
+    throw new IllegalArgumentException("replica " + witness + " is no witness of " + position);
+  }
+
+  public long getHolderStreamsId() {
+    return entry.holderStreamsId();
+  }
+
+  public boolean isLeased() {
+    return entry.leased();
+  }
+
+  Payload.GrantScopes getEntry() {
+    return entry;
   }
 
   /** Returns the granted scopes, which the caller must not modify. */

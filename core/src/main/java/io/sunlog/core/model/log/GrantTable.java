@@ -5,6 +5,7 @@ import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,7 +58,10 @@ public final class GrantTable {
               .map(
                   grant ->
                       new Grant.Summary(
-                          grant.getIndex(), grant.getHolder(), grant.getScopes().length))
+                          grant.getIndex(),
+                          grant.getHolder(),
+                          grant.getWitnesses(),
+                          grant.getScopes().length))
               .toList();
     }
     return term == currentTerm ? summary : List.of();
@@ -131,19 +135,35 @@ public final class GrantTable {
   public static void writeGrants(List<Grant> grants, DataOutputStream output) throws IOException {
     output.writeShort(grants.size());
     for (Grant grant : grants) {
+      ByteBuffer entry = ByteBuffer.allocate(PayloadCodec.getEncodedSize(grant.getEntry()));
+      PayloadCodec.encodePayload(grant.getEntry(), entry);
       output.writeLong(grant.getIndex());
-      output.writeByte(grant.getHolder());
-      output.writeLong(grant.getHolderBootId());
       output.writeLong(grant.getLastIntentNumber());
-      output.writeShort(grant.getScopes().length);
-      for (long scope : grant.getScopes()) {
-        output.writeLong(scope);
-      }
+      output.writeShort(entry.capacity());
+      output.write(entry.array());
     }
   }
 
   /** Reads what {@link #writeGrants} wrote for a prefix that ends in {@code term}. */
   public static List<Grant> readGrants(long term, DataInputStream input) throws IOException {
+    List<Grant> grants = new ArrayList<>();
+    for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
+      LogPosition position = new LogPosition(term, input.readLong());
+      long lastIntentNumber = input.readLong();
+      byte[] encoded = new byte[input.readUnsignedShort()];
+      input.readFully(encoded);
+      if (encoded.length == 0
+          || !(PayloadCodec.decodePayload(encoded, 0) instanceof Payload.GrantScopes entry)) {
+        throw new IOException("the snapshot's grant " + position + " has another kind of entry");
+      }
+      grants.add(new Grant(position, entry, lastIntentNumber));
+    }
+    return grants;
+  }
+
+  /** As {@link #readGrants}, for a snapshot up to version 3. */
+  public static List<Grant> readUnwitnessedGrants(long term, DataInputStream input)
+      throws IOException {
     List<Grant> grants = new ArrayList<>();
     for (int remaining = input.readUnsignedShort(); remaining > 0; remaining--) {
       LogPosition position = new LogPosition(term, input.readLong());
@@ -154,8 +174,8 @@ public final class GrantTable {
       for (int slot = 0; slot < scopes.length; slot++) {
         scopes[slot] = input.readLong();
       }
-      grants.add(
-          new Grant(position, new Payload.GrantScopes(holder, bootId, scopes), lastIntentNumber));
+      Payload.GrantScopes entry = Payload.GrantScopes.createUnwitnessed(holder, bootId, scopes);
+      grants.add(new Grant(position, entry, lastIntentNumber));
     }
     return grants;
   }

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the operators' entries of protocols 1 to 3. Their tickets have no effect on a replay. */
+/**
+ * Decodes the grants and operators' entries of protocols 1 to 3. Tickets do not affect a replay.
+ */
 final class LegacyPayloadDecoder {
   private static final byte POLICY_CHANGE = 8;
+  private static final byte UNWITNESSED_GRANT = 9;
   private static final byte OPERATOR_ACTION = 12;
   private static final byte ANNOUNCEMENT = 25;
   private static final byte POLICY_CHANGE_DURING_EDIT = 26;
@@ -29,6 +32,9 @@ final class LegacyPayloadDecoder {
         input.get(new byte[UNREAD_FILES_BYTES]);
         yield readPolicyChange(input.get(), input);
       }
+      case UNWITNESSED_GRANT ->
+          Payload.GrantScopes.createUnwitnessed(
+              input.get(), input.getLong(), PayloadCodec.readScopes(input));
       case OPERATOR_ACTION -> readAction(readActionKind(input), null, input);
       case ANNOUNCEMENT ->
           readAction(Payload.OperatorAction.Kind.ANNOUNCE_SALE, input.getLong(), input);

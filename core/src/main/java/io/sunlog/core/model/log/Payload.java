@@ -186,8 +186,34 @@ public sealed interface Payload {
     }
   }
 
-  /** Gives {@code scopes} to one start of {@code holder}, until a revocation or the term's end. */
-  record GrantScopes(int holder, long holderBootId, long[] scopes) implements Payload {}
+  /**
+   * Gives {@code scopes} to a holder, until a revocation or the term's end.
+   *
+   * @param witnesses the starts that confirm it, the holder first. Earlier releases named only that
+   * @param holderStreamsId the {@code streamsId} of the holder's last heartbeat
+   * @param leased whether leaders renew it, so that two replicas can confirm it by their clocks
+   */
+  record GrantScopes(List<Witness> witnesses, long holderStreamsId, boolean leased, long[] scopes)
+      implements Payload {
+    /** One start of a replica. */
+    public record Witness(int replica, long bootId) {}
+
+    public GrantScopes {
+      witnesses = List.copyOf(witnesses);
+      if (witnesses.isEmpty()) {
+        throw new IllegalArgumentException("a grant's witnesses must include its holder");
+      }
+    }
+
+    /** Returns the grant that a release before protocol 4 made. Its term has ended. */
+    static GrantScopes createUnwitnessed(int holder, long holderBootId, long[] scopes) {
+      return new GrantScopes(List.of(new Witness(holder, holderBootId)), 0, true, scopes);
+    }
+
+    public int getHolder() {
+      return witnesses.getFirst().replica();
+    }
+  }
 
   /** Activates the grant at {@code grantIndex}, which has had no intent. */
   record ActivateGrant(long grantIndex) implements Payload {}

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Encodes a {@link Payload} as a kind byte and its fields. A command fills the remaining bytes.
- * {@link LegacyPayloadDecoder} has the kinds 8, 12 and 25 to 27.
+ * {@link LegacyPayloadDecoder} has the kinds 8, 9, 12 and 25 to 27.
  */
 final class PayloadCodec {
   static final byte CLIENT_COMMAND = 1;
@@ -19,7 +19,7 @@ final class PayloadCodec {
   private static final byte HANDOFF = 5;
   private static final byte REJOIN = 6;
   private static final byte REJOIN_ALL = 7;
-  private static final byte GRANT_SCOPES = 9;
+
   private static final byte REVOKE_GRANT = 10;
   private static final byte ACTIVATE_GRANT = 11;
   private static final byte MEMORY_BUDGET = 20;
@@ -28,6 +28,7 @@ final class PayloadCodec {
   private static final byte OPERATOR_CHANGE = 31;
   static final byte RECOVERY = 13;
   private static final byte RETENTION = 40;
+  private static final byte GRANT_SCOPES = 50;
   static final byte PADDING = 60;
   private static final byte WINDOW_SIZE = 61;
 
@@ -57,7 +58,10 @@ final class PayloadCodec {
           case Payload.PolicyChange _, Payload.OperatorAction _ -> throw createLegacyError(payload);
           case Payload.Recovery recovery ->
               Long.BYTES + (recovery.movedCount() == 0 ? 0 : Long.BYTES + 1);
-          case Payload.GrantScopes grant -> 1 + Long.BYTES * (1 + grant.scopes().length);
+          case Payload.GrantScopes grant ->
+              2
+                  + (1 + Long.BYTES) * grant.witnesses().size()
+                  + Long.BYTES * (1 + grant.scopes().length);
           case Payload.ActivateGrant _, Payload.RevokeGrant _ -> Long.BYTES;
         };
   }
@@ -104,9 +108,13 @@ final class PayloadCodec {
           output.putLong(movedCount).put((byte) (renumbered ? 1 : 0));
         }
       }
-      case Payload.GrantScopes(int holder, long bootId, long[] scopes) -> {
-        output.put(GRANT_SCOPES).put((byte) holder).putLong(bootId);
-        Arrays.stream(scopes).forEach(output::putLong);
+      case Payload.GrantScopes grant -> {
+        output.put(GRANT_SCOPES).put((byte) grant.witnesses().size());
+        grant
+            .witnesses()
+            .forEach(start -> output.put((byte) start.replica()).putLong(start.bootId()));
+        output.putLong(grant.holderStreamsId()).put((byte) (grant.leased() ? 1 : 0));
+        Arrays.stream(grant.scopes()).forEach(output::putLong);
       }
       case Payload.Retention(long firstIndex) -> output.put(RETENTION).putLong(firstIndex);
       case Payload.ActivateGrant(long grantIndex) -> output.put(ACTIVATE_GRANT).putLong(grantIndex);
@@ -166,11 +174,7 @@ final class PayloadCodec {
             ? new Payload.Recovery(lastKeptIndex, input.getLong(), input.get() != 0)
             : new Payload.Recovery(lastKeptIndex, 0);
       }
-      case GRANT_SCOPES ->
-          new Payload.GrantScopes(
-              input.get(),
-              input.getLong(),
-              readRemainingLongs(input).stream().mapToLong(Long::longValue).toArray());
+      case GRANT_SCOPES -> readGrant(input);
       case RETENTION -> new Payload.Retention(input.getLong());
       case ACTIVATE_GRANT -> new Payload.ActivateGrant(input.getLong());
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
@@ -178,6 +182,18 @@ final class PayloadCodec {
       case CLUSTER_VERSION -> new Payload.ClusterVersion(input.getInt(), input.getInt());
       default -> LegacyPayloadDecoder.readPayload(kind, input);
     };
+  }
+
+  private static Payload readGrant(ByteBuffer input) {
+    List<Payload.GrantScopes.Witness> witnesses = new ArrayList<>();
+    for (int remaining = input.get(); remaining > 0; remaining--) {
+      witnesses.add(new Payload.GrantScopes.Witness(input.get(), input.getLong()));
+    }
+    return new Payload.GrantScopes(witnesses, input.getLong(), input.get() != 0, readScopes(input));
+  }
+
+  static long[] readScopes(ByteBuffer input) {
+    return readRemainingLongs(input).stream().mapToLong(Long::longValue).toArray();
   }
 
   private static byte[] readRemainingBytes(ByteBuffer input) {

@@ -31,6 +31,7 @@ public sealed interface Message {
           Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
       case TransferReport _ -> Lane.CONTROL;
+      case ReleaseRequest _, Release _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, DigestMessage _ -> Lane.CONTROL;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
@@ -42,6 +43,9 @@ public sealed interface Message {
 
   /** A message of the read path. */
   sealed interface ReadMessage extends Message {}
+
+  /** A message of a read under a grant. */
+  sealed interface RegionalMessage extends ReadMessage {}
 
   /** A message about records that the requester's change feed lacks. */
   sealed interface FeedMessage extends Message {}
@@ -69,6 +73,7 @@ public sealed interface Message {
    *     io.sunlog.core.tuning.Observation#UNREACHABLE}
    * @param jitterMillis for each replica, by how much its slowest reply of the last 2 s exceeded
    *     that round trip
+   * @param streamsId changes whenever a peer reopens a stream to the sender
    */
   record Heartbeat(
       Epoch epoch,
@@ -89,6 +94,7 @@ public sealed interface Message {
       ElectionState election,
       @Wire.PerReplica @Wire.Range(min = Observation.UNREACHABLE) int[] roundTripMicros,
       @Wire.PerReplica int[] jitterMillis,
+      @Wire.Fixed long streamsId,
       @Wire.Signed int syncMicros,
       GatewayLoad load,
       MonitoringReport monitoring,
@@ -366,32 +372,46 @@ public sealed interface Message {
 
   /** Asks which of the holder's grants of {@code term} the receiver can confirm. */
   record GrantProbe(long round, long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
-      implements ReadMessage {}
+      implements RegionalMessage {}
 
-  /** Names the probed grants whose leases were valid at an instant after the round began. */
+  /**
+   * Names the probed grants that the sender confirmed at an instant after the round began.
+   *
+   * @param witnessedGrants those that it confirmed as a witness
+   * @param leasedGrants those whose leases were valid
+   */
   record GrantConfirmation(
       @Wire.Fixed long holderBootId,
       long round,
-      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
-      implements ReadMessage {}
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] witnessedGrants,
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] leasedGrants)
+      implements RegionalMessage {}
 
   /**
-   * Asks a holder for {@link RegionalReply} messages. The sender has confirmed {@code grant} since
-   * the {@code queries} arrived.
+   * Asks a holder for {@link RegionalReply} messages.
+   *
+   * @param witnessed whether the sender has confirmed {@code grant} as its witness, since the
+   *     {@code queries} arrived
+   * @param leased whether it has likewise confirmed the grant's lease
    */
-  record RegionalRead(long requestId, LogPosition grant, @Wire.Size(min = 1) List<byte[]> queries)
-      implements ReadMessage {}
+  record RegionalRead(
+      long requestId,
+      LogPosition grant,
+      boolean witnessed,
+      boolean leased,
+      @Wire.Size(min = 1) List<byte[]> queries)
+      implements RegionalMessage {}
 
   /** Has one of {@code answers} for each of {@code offsets} in a {@link RegionalRead}'s queries. */
   record RegionalReply(
       @Wire.Fixed long gatewayBootId, long requestId, int[] offsets, List<Outcome.Answered> answers)
-      implements ReadMessage {}
+      implements RegionalMessage {}
 
-  /** Asks a holder to release the grants of {@code term}. */
+  /** Asks a witness to release the grants of {@code term}. */
   record ReleaseRequest(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
       implements Message {}
 
-  /** Promises that the sender never again answers a read under these grants of {@code term}. */
+  /** Promises that the sender never again confirms these grants of {@code term}. */
   record Release(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
       implements Message {}
 

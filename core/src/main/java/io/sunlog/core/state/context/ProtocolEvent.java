@@ -22,9 +22,9 @@ public enum ProtocolEvent {
   /** This replica's configuration has other cluster-wide settings than the log, which applies. */
   CONFIGURED_SETTINGS_IGNORED,
   GRANT_APPENDED,
-  /** The leader appended a revocation, after the holder's release. */
+  /** The leader appended a revocation, after a release. */
   GRANT_RELEASED,
-  /** The leader appended a revocation, after the last renewal had expired. */
+  /** The leader appended a revocation, after a release and the expiry of the lease. */
   GRANT_EXPIRED,
   LOG_TRUNCATED,
   /** The disk is damaged or old, and the replica must rejoin. */

@@ -60,12 +60,15 @@ public final class PeerTable {
   private final RequestRates requestRates;
   private final LogTimeBounds logTimes;
   private final ReportedHeaps heaps;
+  private final ReplicaContext.Stopwatch sinceStart;
   private int excludedPeers = ReplicaSets.EMPTY;
+  private long streamsId;
 
   public PeerTable(ReplicaContext context) {
     this.context = context;
     logTimes = new LogTimeBounds(context);
     heaps = new ReportedHeaps(context);
+    sinceStart = context.startStopwatch();
     peers = new Peer[context.getReplicaCount()];
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
     peersByDistance =
@@ -107,6 +110,16 @@ public final class PeerTable {
       peer.heartbeatCount++;
       requestRates.recordLoad(sender, heartbeat.load());
     }
+  }
+
+  /** See {@link Message.Heartbeat#streamsId}. */
+  public long getStreamsId() {
+    return streamsId;
+  }
+
+  /** The step comes from the clock, as a reverted machine would repeat a counter's values. */
+  public void recordReopenedStream() {
+    streamsId += 1 + sinceStart.getElapsedNanos();
   }
 
   /** Discards all that {@code peer} has reported. */

@@ -9,6 +9,7 @@ import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +82,8 @@ class ReplicatedLogTest {
   }
 
   private static Payload createGrant(int holder) {
-    return new Payload.GrantScopes(holder, 1, new long[] {holder});
+    return new Payload.GrantScopes(
+        List.of(new Payload.GrantScopes.Witness(holder, 1)), 0, false, new long[] {holder});
   }
 
   private static LogPrefix createPrefix(Payload payload) {

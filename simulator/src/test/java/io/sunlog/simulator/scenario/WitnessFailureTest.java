@@ -1,0 +1,119 @@
+package io.sunlog.simulator.scenario;
+
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.Request.ChangePolicy;
+import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** What the loss of a grant's witnesses may cost its writes, on default settings. */
+class WitnessFailureTest extends GrantScenario {
+  @BeforeEach
+  void useDefaultSettings() {
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+  }
+
+  static Stream<Arguments> listFailures() {
+    return Stream.of(true, false)
+        .flatMap(
+            silent ->
+                Stream.of(
+                    Arguments.of(new int[] {DISTANT_WITNESS}, silent, 330),
+                    Arguments.of(new int[] {HOLDER}, silent, 1000),
+                    Arguments.of(new int[] {HOLDER, NEIGHBOR}, silent, 1000)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFailures")
+  void failureEndsGrantAndDelaysNoRequestForASecond(
+      int[] failed, boolean silent, int maxWriteMillis) {
+    startClusterWithGrant();
+    for (int gateway : new int[] {NEIGHBOR, LONDON_2, VIRGINIA_1}) {
+      if (gateway != failed[failed.length - 1]) {
+        startLoad(gateway);
+      }
+    }
+    cluster.runFor(ofSeconds(1));
+
+    applyToReplicas(
+        silent ? SimulatedReplica::freezeMachine : SimulatedReplica::killProcess, failed);
+    cluster.runFor(ofSeconds(2));
+
+    assertLoadSucceeded(ofSeconds(1));
+    assertThat(loadCalls)
+        .filteredOn(call -> call.getOutcome() instanceof Outcome.Written)
+        .allSatisfy(write -> assertThat(write.getLatency()).isLessThan(ofMillis(maxWriteMillis)));
+    assertThat(getEvents(GRANT_RELEASED)).hasSize(1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void closedStreamOfHolderEndsGrantWithinOneTripToTheLeader() {
+    startClusterWithGrant();
+    long startNanos = cluster.getNowNanos();
+
+    getReplica(HOLDER).killProcess();
+
+    assertThat(cluster.awaitEvent(GRANT_RELEASED).timeNanos() - startNanos)
+        .isLessThan(ofMillis(120).toNanos());
+  }
+
+  @Test
+  void cutBetweenTwoWitnessesEndsGrant() {
+    startClusterWithGrant();
+
+    network.cutLink(HOLDER, DISTANT_WITNESS);
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(cluster.getHolders(TOKYO_1)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void pinnedLeaderThatReachesNoWitnessHandsOff() {
+    startClusterWithGrant();
+    awaitOk(
+        cluster.submitRequest(
+            TOKYO_1,
+            new ChangePolicy(TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(TOKYO_1))));
+
+    List.of(HOLDER, NEIGHBOR, DISTANT_WITNESS).forEach(each -> network.cutLink(TOKYO_1, each));
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    assertThat(getReporters(HANDOFF_COMPLETED)).containsExactly(TOKYO_2);
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void lossOfAllWitnessesStopsOnlyWritesToTheirEventsUntilOneReturns() {
+    startClusterWithGrant();
+    applyToReplicas(SimulatedReplica::freezeMachine, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    Call sale = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(3));
+
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent("other", 10)));
+    awaitOk(submitRead(TOKYO_1, SEAT));
+    assertThat(sale.isDone()).isFalse();
+    getReplica(DISTANT_WITNESS).restartProcess();
+
+    awaitOk(sale);
+    healAndCheckHistory();
+  }
+}
