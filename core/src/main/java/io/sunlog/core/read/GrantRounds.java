@@ -1,9 +1,9 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.consensus.lease.GrantWitness;
+import io.sunlog.core.consensus.lease.HeldReads;
 import io.sunlog.core.consensus.lease.LeaseHolder;
 import io.sunlog.core.consensus.lease.Leases;
-import io.sunlog.core.execution.machine.SelectedQueries;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -23,21 +23,20 @@ import java.util.function.Predicate;
  */
 final class GrantRounds {
   private static final int MAX_ROUND_COUNT = 1024;
-  private static final long[] NO_GRANTS = {};
 
   private static final class WaitingReads {
-    final LeaseHolder.Reads reads;
+    final HeldReads reads;
 
-    /** The set of peers that have yet to confirm the grant. */
+    /** The set of peers that have yet to reply. */
     int confirmers;
 
-    WaitingReads(LeaseHolder.Reads reads, int confirmers) {
+    WaitingReads(HeldReads reads, int confirmers) {
       this.reads = reads;
       this.confirmers = confirmers;
     }
   }
 
-  private record Round(long startNanos, List<WaitingReads> waits) {}
+  private record Round(long startNanos, long term, List<WaitingReads> waits) {}
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -61,15 +60,8 @@ final class GrantRounds {
     this.holder = holder;
   }
 
-  /**
-   * Offers {@code queries} to the holder once the set {@code confirmers} has confirmed {@code
-   * grant}: under a lease if {@code leased}, and otherwise as its witnesses.
-   */
-  void addReads(SelectedQueries queries, LogPosition grant, int confirmers, boolean leased) {
-    LeaseHolder.Reads reads = holder.admitReads(queries, grant, leased);
-    if (reads == null) {
-      return;
-    }
+  /** Offers {@code reads} to the holder once each of the set {@code confirmers} has replied. */
+  void addReads(HeldReads reads, int confirmers) {
     if (confirmers == ReplicaSets.EMPTY) {
       holder.offerReads(reads);
     } else {
@@ -83,17 +75,20 @@ final class GrantRounds {
     }
     List<WaitingReads> waits = newWaits;
     newWaits = new ArrayList<>();
-    long term = local.terms().getTerm();
-    waits.removeIf(wait -> wait.reads.grant().term() != term);
-    if (rounds.size() < MAX_ROUND_COUNT) {
-      int recipients = ReplicaSets.EMPTY;
-      for (WaitingReads wait : waits) {
-        recipients |= wait.confirmers;
-      }
-      rounds.put(++lastRound, new Round(context.getNowNanos(), waits));
-      context.multicastMessage(
-          recipients, new Message.GrantProbe(lastRound, term, listGrants(waits)));
+    if (rounds.size() >= MAX_ROUND_COUNT) {
+      return;
     }
+    long term = local.terms().getTerm();
+    int recipients = ReplicaSets.EMPTY;
+    GrantIndexes grants = new GrantIndexes();
+    for (WaitingReads wait : waits) {
+      recipients |= wait.confirmers;
+      wait.reads.retainGrants(grant -> witness.findOpenGrant(grant.getPosition()) != null);
+      wait.reads.forEachGrant(grants::addGrant);
+    }
+    rounds.put(++lastRound, new Round(context.getNowNanos(), term, waits));
+    context.multicastMessage(
+        recipients, new Message.GrantProbe(lastRound, term, grants.getIndexes()));
   }
 
   void handleProbe(int sender, long senderBootId, Message.GrantProbe probe) {
@@ -116,10 +111,11 @@ final class GrantRounds {
     }
     boolean completed = true;
     for (WaitingReads wait : round.waits()) {
-      long[] confirmed =
-          wait.reads.leased() ? confirmation.leasedGrants() : confirmation.witnessedGrants();
-      if (ReplicaSets.contains(wait.confirmers, sender)
-          && Arrays.binarySearch(confirmed, wait.reads.grant().index()) >= 0) {
+      if (ReplicaSets.contains(wait.confirmers, sender)) {
+        wait.reads.recordConfirmation(
+            sender,
+            round.term(),
+            wait.reads.isLeased() ? confirmation.leasedGrants() : confirmation.witnessedGrants());
         wait.confirmers &= ~ReplicaSets.of(sender);
         if (wait.confirmers == ReplicaSets.EMPTY) {
           holder.offerReads(wait.reads);
@@ -138,19 +134,6 @@ final class GrantRounds {
             >= Timeouts.CONTACT_TIMEOUT_NANOS) {
       rounds.pollFirstEntry();
     }
-  }
-
-  /** Returns the ascending indexes of the few distinct grants of {@code waits}. */
-  private static long[] listGrants(List<WaitingReads> waits) {
-    long[] indexes = NO_GRANTS;
-    for (WaitingReads wait : waits) {
-      if (Arrays.binarySearch(indexes, wait.reads.grant().index()) < 0) {
-        indexes = Arrays.copyOf(indexes, indexes.length + 1);
-        indexes[indexes.length - 1] = wait.reads.grant().index();
-        Arrays.sort(indexes);
-      }
-    }
-    return indexes;
   }
 
   private static long[] filterGrants(Message.GrantProbe probe, Predicate<LogPosition> condition) {

@@ -1,10 +1,9 @@
 package io.sunlog.core.read;
 
-import io.sunlog.core.consensus.lease.GrantWitness;
-import io.sunlog.core.consensus.lease.Leases;
+import io.sunlog.core.consensus.lease.HeldReads;
+import io.sunlog.core.consensus.lease.LeaseHolder;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.execution.machine.SelectedQueries;
-import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.QueryBatch;
@@ -18,7 +17,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import org.agrona.collections.IntArrayList;
 
-/** Carries regional reads from a gateway to another replica that holds their grant, and back. */
+/** Carries regional reads from a gateway to another replica that holds their grants, and back. */
 final class NeighborReads {
   /** Exceeds the encoded size of a query or an answer, without its bytes. */
   private static final int OVERHEAD_BYTES = 32;
@@ -28,28 +27,20 @@ final class NeighborReads {
 
   private final ReplicaContext context;
   private final Applier applier;
-  private final Leases leases;
-  private final GrantWitness witness;
+  private final LeaseHolder holder;
   private final GrantRounds rounds;
   private final SequencedMap<Long, SentReads> sentReads = new LinkedHashMap<>();
   private long lastRequestId;
 
-  NeighborReads(
-      ReplicaContext context,
-      Applier applier,
-      Leases leases,
-      GrantWitness witness,
-      GrantRounds rounds) {
+  NeighborReads(ReplicaContext context, Applier applier, LeaseHolder holder, GrantRounds rounds) {
     this.context = context;
     this.applier = applier;
-    this.leases = leases;
-    this.witness = witness;
+    this.holder = holder;
     this.rounds = rounds;
   }
 
-  /** Sends {@code reads} to the holder. If {@code leased}, this replica has confirmed the lease. */
-  void sendReads(Grant grant, SelectedQueries reads, boolean leased) {
-    boolean witnessed = witness.confirmsGrant(grant.getPosition());
+  /** Sends {@code reads} to {@code peer}. The other parameters are those of the message. */
+  void sendReads(int peer, SelectedQueries reads, long term, long[] grants, boolean leased) {
     QueryBatch batch = reads.batch();
     for (int position = 0; position < batch.getCount(); ) {
       IntArrayList positions = new IntArrayList();
@@ -67,16 +58,13 @@ final class NeighborReads {
       if (!queries.isEmpty()) {
         sentReads.put(++lastRequestId, new SentReads(batch, positions.toIntArray()));
         context.sendMessage(
-            grant.getHolder(),
-            new Message.RegionalRead(
-                lastRequestId, grant.getPosition(), witnessed, leased, queries));
+            peer, new Message.RegionalRead(lastRequestId, term, grants, leased, queries));
       }
     }
   }
 
   void handleReads(int sender, long senderBootId, Message.RegionalRead message) {
-    Grant grant = witness.findOpenGrant(message.grant());
-    if (grant == null || !applier.getQueries().acceptsOptionalWork()) {
+    if (!applier.getQueries().acceptsOptionalWork()) {
       return;
     }
     QueryBatch.Builder builder = new QueryBatch.Builder();
@@ -94,11 +82,11 @@ final class NeighborReads {
             null,
             applier.createProtocolSink(
                 results -> sendAnswers(sender, senderBootId, message.requestId(), results)));
-    boolean leased = message.leased() && leases.confirmsGrant(message.grant());
-    int confirmed = message.witnessed() ? ReplicaSets.of(sender) : ReplicaSets.EMPTY;
-    int confirmers =
-        leased ? ReplicaSets.EMPTY : grant.getWitnesses() & context.getPeerSet() & ~confirmed;
-    rounds.addReads(new SelectedQueries(batch, null), message.grant(), confirmers, leased);
+    HeldReads reads = holder.admitReads(new SelectedQueries(batch, null), message.leased());
+    reads.recordConfirmation(sender, message.term(), message.grants());
+    int otherPeers = context.getPeerSet() & ~ReplicaSets.of(sender);
+    rounds.addReads(
+        reads, message.leased() ? ReplicaSets.EMPTY : reads.getWitnesses() & otherPeers);
   }
 
   void handleReply(Message.RegionalReply reply) {

@@ -91,7 +91,7 @@ public final class ReadCoordinator {
     this.leases = leases;
     targets = new ProbeTargets(context, local, applier);
 
-    regionalReads = new RegionalReads(context, local, applier, leases, holder.getWitness(), holder);
+    regionalReads = new RegionalReads(context, local, applier, leases, holder);
 
     staleReads = new StaleReads(context, local, recovery);
     executor = new ReadExecutor(local.log(), applier, loadMeter);

@@ -1,12 +1,12 @@
 package io.sunlog.core.read;
 
 import io.sunlog.core.consensus.lease.GrantWitness;
+import io.sunlog.core.consensus.lease.HeldReads;
 import io.sunlog.core.consensus.lease.LeaseHolder;
 import io.sunlog.core.consensus.lease.Leases;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.execution.machine.SelectedQueries;
 import io.sunlog.core.model.log.Grant;
-import io.sunlog.core.model.log.GrantTable;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -16,10 +16,10 @@ import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.ReadStrategy;
-import io.sunlog.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * Offers a gateway's reads of granted scopes to their holders, where that is faster than a round.
@@ -29,12 +29,15 @@ import java.util.Map;
  * round, so nothing here retries.
  */
 final class RegionalReads {
-  private static final long UNREACHABLE_NANOS = Long.MAX_VALUE;
+
+  /** The part of a batch that goes to one holder, and the grants that this replica confirms. */
+  private record Route(int holder, boolean leased, BitSet slots, GrantIndexes confirmed) {}
 
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final Leases leases;
+  private final GrantWitness witness;
   private final LeaseHolder holder;
   private final GrantRounds rounds;
   private final NeighborReads neighborReads;
@@ -44,37 +47,42 @@ final class RegionalReads {
       LocalState local,
       Applier applier,
       Leases leases,
-      GrantWitness witness,
       LeaseHolder holder) {
     this.context = context;
     this.local = local;
     this.applier = applier;
     this.leases = leases;
     this.holder = holder;
+    witness = holder.getWitness();
     rounds = new GrantRounds(context, local, leases, witness, holder);
-    neighborReads = new NeighborReads(context, applier, leases, witness, rounds);
+    neighborReads = new NeighborReads(context, applier, holder, rounds);
   }
 
   /** Offers the queries of {@code batch}, whose round takes {@code roundNanos}. */
   void offerBatch(QueryBatch batch, long roundNanos) {
-    GrantTable grants = local.log().getGrants();
-    long term = local.terms().getTerm();
-    if (grants.getGrants(term).isEmpty()
+    if (local.log().getGrants().getGrants(local.terms().getTerm()).isEmpty()
         || !applier.getPolicy().allowsStrategy(ReadStrategy.REGIONAL)
         || !applier.getQueries().acceptsOptionalWork()) {
       return;
     }
-    Map<Grant, BitSet> slotsByGrant = new LinkedHashMap<>();
+    long maxNanos = roundNanos * GrantRequest.MAX_READ_LATENCY_PERCENT / 100;
+    List<Route> routes = new ArrayList<>();
     for (int slot = 0; slot < batch.getScopeCount(); slot++) {
-      long scope = batch.getScope(slot);
-      Grant grant = scope == StateMachine.GLOBAL_SCOPE ? null : grants.findByScope(term, scope);
-      if (grant != null) {
-        slotsByGrant.computeIfAbsent(grant, _ -> new BitSet()).set(slot);
+      Grant grant = holder.findGrant(batch.getScope(slot));
+      if (grant == null || !holder.canReachHolder(grant)) {
+        continue;
+      }
+      boolean leased = confirmsLease(grant, batch);
+      if (estimateReadNanos(grant, leased) <= maxNanos) {
+        Route route = findOrAddRoute(routes, grant.getHolder(), leased);
+        route.slots().set(slot);
+        if (route.holder() != context.getSelf()
+            && (leased || witness.confirmsGrant(grant.getPosition()))) {
+          route.confirmed().addGrant(grant);
+        }
       }
     }
-    long maxNanos = roundNanos * GrantRequest.MAX_READ_LATENCY_PERCENT / 100;
-    slotsByGrant.forEach(
-        (grant, slots) -> offerReads(new SelectedQueries(batch, slots), grant, maxNanos));
+    routes.forEach(route -> offerReads(new SelectedQueries(batch, route.slots()), route));
   }
 
   void handleMessage(int sender, long senderBootId, Message.RegionalMessage message) {
@@ -95,46 +103,60 @@ final class RegionalReads {
     rounds.advanceTime();
   }
 
-  private void offerReads(SelectedQueries reads, Grant grant, long maxNanos) {
-    if (!holder.canReachHolder(grant)) {
-      return;
-    }
-    boolean leased =
-        grant.isLeased()
-            && applier.getPolicy().leasesEnabled()
-            && leases.confirmsGrantAsGateway(
-                grant.getPosition(),
-                reads.batch().getCallerTime(),
-                applier.getPolicy().leaseMode());
-    PeerTable peers = local.peers();
-    int otherWitnesses = grant.getWitnesses() & ~ReplicaSets.of(grant.getHolder());
-    if (holder.isOwnGrant(grant)) {
-      int confirmers = leased ? peers.findNearestPeers(1, peers::isConnectedVoter) : otherWitnesses;
-      if ((!leased || confirmers != ReplicaSets.EMPTY)
-          && peers.getLongestRoundTripNanos(confirmers) <= maxNanos) {
-        rounds.addReads(reads, grant.getPosition(), confirmers, leased);
+  private boolean confirmsLease(Grant grant, QueryBatch batch) {
+    return grant.isLeased()
+        && applier.getPolicy().leasesEnabled()
+        && leases.confirmsGrantAsGateway(
+            grant.getPosition(), batch.getCallerTime(), applier.getPolicy().leaseMode());
+  }
+
+  private static Route findOrAddRoute(List<Route> routes, int holder, boolean leased) {
+    for (Route route : routes) {
+      if (route.holder() == holder && route.leased() == leased) {
+        return route;
       }
+    }
+    routes.add(new Route(holder, leased, new BitSet(), new GrantIndexes()));
+    return routes.getLast();
+  }
+
+  private void offerReads(SelectedQueries queries, Route route) {
+    if (route.holder() != context.getSelf()) {
+      long[] grants = route.confirmed().getIndexes();
+      neighborReads.sendReads(
+          route.holder(), queries, local.terms().getTerm(), grants, route.leased());
       return;
     }
-    long remainingNanos = maxNanos - peers.getRoundTripMicros(grant.getHolder()) * 1000L;
-    int confirmers = leased ? ReplicaSets.EMPTY : otherWitnesses & context.getPeerSet();
-    if (estimateConfirmationNanos(grant.getHolder(), confirmers) <= remainingNanos) {
-      neighborReads.sendReads(grant, reads, leased);
+    HeldReads reads = holder.admitReads(queries, route.leased());
+    int confirmers =
+        route.leased() ? findLeaseConfirmer() : reads.getWitnesses() & context.getPeerSet();
+    if (!route.leased() || confirmers != ReplicaSets.EMPTY) {
+      rounds.addReads(reads, confirmers);
     }
   }
 
-  /** Returns the longest round trip that {@code peer} reports to the set {@code confirmers}. */
-  private long estimateConfirmationNanos(int peer, int confirmers) {
-    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
-    long longestNanos = 0;
-    for (int replica = 0; replica < context.getReplicaCount(); replica++) {
+  /** Returns the set of the nearest voter, or the empty set. */
+  private int findLeaseConfirmer() {
+    return local.peers().findNearestPeers(1, local.peers()::isConnectedVoter);
+  }
+
+  private long estimateReadNanos(Grant grant, boolean leased) {
+    PeerTable peers = local.peers();
+    int peer = grant.getHolder();
+    int confirmers = grant.getWitnesses() & context.getPeerSet() & ~ReplicaSets.of(peer);
+    if (peer == context.getSelf()) {
+      return peers.getLongestRoundTripNanos(leased ? findLeaseConfirmer() : confirmers);
+    }
+    int[] roundTripMicros = Objects.requireNonNull(peers.getLastHeartbeat(peer)).roundTripMicros();
+    long confirmationMicros = 0;
+    for (int replica = 0; replica < roundTripMicros.length && !leased; replica++) {
       if (ReplicaSets.contains(confirmers, replica)) {
-        if (heartbeat == null || heartbeat.roundTripMicros()[replica] == Observation.UNREACHABLE) {
-          return UNREACHABLE_NANOS;
+        if (roundTripMicros[replica] == Observation.UNREACHABLE) {
+          return Long.MAX_VALUE;
         }
-        longestNanos = Math.max(longestNanos, heartbeat.roundTripMicros()[replica] * 1000L);
+        confirmationMicros = Math.max(confirmationMicros, roundTripMicros[replica]);
       }
     }
-    return longestNanos;
+    return (peers.getRoundTripMicros(peer) + confirmationMicros) * 1000;
   }
 }

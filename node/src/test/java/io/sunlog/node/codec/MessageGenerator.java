@@ -142,8 +142,8 @@ public final class MessageGenerator {
         new Message.GrantConfirmation(random.nextLong(), nextCount(), nextIndexes(), nextIndexes()),
         new Message.RegionalRead(
             nextCount(),
-            nextPosition(),
-            random.nextBoolean(),
+            nextCount(),
+            nextIndexes(),
             random.nextBoolean(),
             List.of(nextBytes(), nextBytes())),
         new Message.RegionalReply(

@@ -71,7 +71,11 @@ final class LeaseMessageMonitor {
           grants.getWitnesses().observeRelease(self, new LogPosition(release.term(), index));
         }
       }
-      case Message.RegionalRead read when read.witnessed() -> observeWitness(read.grant());
+      case Message.RegionalRead read when !read.leased() -> {
+        for (long index : read.grants()) {
+          observeWitness(new LogPosition(read.term(), index));
+        }
+      }
       case Message.RegionalReply _ -> coverage.countState(RareState.REGIONAL_READ_THROUGH_NEIGHBOR);
       case Message.ProxyReply _ -> coverage.countState(RareState.REQUEST_PROXIED);
       default -> {}

@@ -138,7 +138,7 @@ public final class ProcessMonitor {
       case Message.GrantConfirmation confirmation
           when confirmation.witnessedGrants().length + confirmation.leasedGrants().length > 0 ->
           promotion.requireVoter("confirmed a grant");
-      case Message.RegionalRead read when read.witnessed() || read.leased() ->
+      case Message.RegionalRead read when read.grants().length > 0 ->
           promotion.requireVoter("confirmed a grant");
       case Message.Heartbeat heartbeat -> {
         observeHeartbeat(heartbeat);

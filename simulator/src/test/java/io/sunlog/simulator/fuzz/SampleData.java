@@ -117,7 +117,7 @@ public final class SampleData {
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
         new Message.GrantProbe(2, 1, grants),
         new Message.GrantConfirmation(1, 2, grants, grants),
-        new Message.RegionalRead(3, grant, true, true, List.of(new byte[] {1})),
+        new Message.RegionalRead(3, 1, grants, true, List.of(new byte[] {1})),
         new Message.ReleaseRequest(1, grants),
         new Message.Release(1, grants));
   }

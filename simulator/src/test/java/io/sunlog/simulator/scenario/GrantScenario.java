@@ -62,7 +62,7 @@ abstract class GrantScenario extends Scenario {
     }
   }
 
-  private static long computeScope(String eventId) {
+  static long computeScope(String eventId) {
     Read read =
         (Read)
             new RequestTranslator("scenario")

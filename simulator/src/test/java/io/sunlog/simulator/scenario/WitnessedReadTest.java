@@ -27,6 +27,7 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.cluster.SimulatedTopology;
@@ -34,6 +35,7 @@ import io.sunlog.simulator.invariant.RareState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,35 @@ class WitnessedReadTest extends GrantScenario {
     assertThat(getStrategy(read)).isEqualTo(ReadStrategy.REGIONAL);
     assertThat(read.getLatency()).isCloseTo(ofMillis(expectedMillis), ofMillis(1));
     assertThat(messages).hasSize(expectedMessageCount);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void batchWithSeveralGrantsTakesOneExchangeAndOmitsOnlyTheReleasedOne() {
+    startClusterWithGrant();
+    List<String> eventIds = List.of("second", "third");
+    for (String eventId : eventIds) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent(eventId, 10)));
+    }
+    network.dropMessages(hasType(Release.class));
+    network.dropMessages(hasType(ReleaseRequest.class).and(not(isTo(DISTANT_WITNESS))));
+    controller.revokeGrants();
+    cluster.runFor(ofMillis(200));
+    eventIds.forEach(eventId -> controller.requestGrant(HOLDER, computeScope(eventId)));
+    cluster.runFor(ofMillis(800));
+    List<Envelope> messages = recordMessages(hasType(Message.RegionalMessage.class));
+
+    List<Call> reads =
+        Stream.of(EVENT_ID, "second", "third")
+            .map(
+                eventId ->
+                    cluster.submitRequest(NEIGHBOR, InventoryRequests.getSeat(eventId, SEAT)))
+            .toList();
+
+    assertThat(reads)
+        .map(read -> getStrategy(awaitOk(read)))
+        .containsExactly(ReadStrategy.LEADER, ReadStrategy.REGIONAL, ReadStrategy.REGIONAL);
+    assertThat(messages).hasSize(4);
     healAndCheckHistory();
   }
 

@@ -1,7 +1,6 @@
 package io.sunlog.core.consensus.lease;
 
 import io.sunlog.core.execution.Applier;
-import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
@@ -150,11 +149,7 @@ public final class GrantWitness {
 
   /** The log is no evidence, as a snapshot can replace it with a prefix that has the grant open. */
   private boolean hasEnded(LogPosition position) {
-    AppliedState applied = applier.getState();
-    return position.term() < local.terms().getTerm()
-        || (applied.getTerm() == position.term()
-            && applied.getIndex() >= position.index()
-            && applied.getGrants().findByPosition(position) == null);
+    return position.term() < local.terms().getTerm() || applier.getState().hasEndedGrant(position);
   }
 
   private Collection<Grant> getOpenGrants() {

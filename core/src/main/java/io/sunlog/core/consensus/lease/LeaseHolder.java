@@ -7,13 +7,12 @@ import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.LoadMeter;
 import io.sunlog.core.state.context.ReplicaContext;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
+import io.sunlog.statemachine.StateMachine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,28 +24,14 @@ import org.jspecify.annotations.Nullable;
  * committed.
  */
 public final class LeaseHolder {
-  /**
-   * Queries that have arrived under {@code grant}.
-   *
-   * @param leased whether a lease replaces the confirmations of the other witnesses
-   * @param lastIntentNumber the last one at their arrival. Later intents are concurrent with them
-   */
-  public record Reads(
-      SelectedQueries queries, LogPosition grant, boolean leased, long lastIntentNumber) {}
-
   private final ReplicaContext context;
   private final LocalState local;
   private final Applier applier;
   private final Leases leases;
   private final GrantWitness witness;
-  private final LoadMeter loadMeter;
+  private final PendingIntents intents;
   private final ReplicaContext.Stopwatch sinceScan;
-
-  /** Entries are made on demand, and removed once the grant has ended permanently. */
-  private final Map<LogPosition, HeldGrant> heldGrants = new LinkedHashMap<>();
-
   private int observedLeader = Membership.NO_REPLICA;
-  private long intentBytes;
 
   public LeaseHolder(
       ReplicaContext context,
@@ -60,7 +45,7 @@ public final class LeaseHolder {
     this.applier = applier;
     this.leases = leases;
     this.witness = witness;
-    this.loadMeter = loadMeter;
+    intents = new PendingIntents(context, applier, loadMeter::recordRegionalReads);
     sinceScan = context.createStopwatch();
   }
 
@@ -85,76 +70,61 @@ public final class LeaseHolder {
 
   /** Registers {@code batch} under this replica's {@code grant}. Returns null if it is full. */
   public @Nullable Proposal registerIntent(Grant grant, CommandBatch batch) {
-    if (intentBytes >= context.getLimits().maxBacklogBytes()) {
-      return null;
-    }
-    intentBytes += Proposal.getSizeBytes(batch);
-    return Objects.requireNonNull(findHeldGrant(grant.getPosition())).registerIntent(batch);
+    return intents.getSizeBytes() >= context.getLimits().maxBacklogBytes()
+        ? null
+        : intents.registerIntent(grant.getPosition(), batch);
   }
 
-  /** Notes the arrival of {@code queries}. Returns null unless this replica holds {@code grant}. */
-  public @Nullable Reads admitReads(SelectedQueries queries, LogPosition grant, boolean leased) {
-    HeldGrant held = findHeldGrant(grant);
-    return held == null ? null : new Reads(queries, grant, leased, held.getLastNumber());
+  /** Notes the arrival of {@code queries}, and selects those of this replica's grants. */
+  public HeldReads admitReads(SelectedQueries queries, boolean leased) {
+    QueryBatch batch = queries.batch();
+    @Nullable Grant[] grantsBySlot = new Grant[batch.getScopeCount()];
+    for (int slot = 0; slot < grantsBySlot.length; slot++) {
+      Grant grant = queries.containsSlot(slot) ? findGrant(batch.getScope(slot)) : null;
+      grantsBySlot[slot] = grant != null && isOwnGrant(grant) ? grant : null;
+    }
+    return new HeldReads(batch, grantsBySlot, leased, intents.getLastId());
+  }
+
+  /** Returns the open grant that has {@code scope}, or null. */
+  public @Nullable Grant findGrant(long scope) {
+    return scope == StateMachine.GLOBAL_SCOPE
+        ? null
+        : local.log().getGrants().findByScope(local.terms().getTerm(), scope);
   }
 
   /**
-   * Answers {@code reads} if this replica can confirm their grant too, and otherwise leaves them to
-   * another strategy. The other replicas have confirmed it since the reads arrived.
+   * Answers those of {@code reads} whose grants this replica can confirm too, and leaves the others
+   * to another strategy. The other replicas have confirmed the grants since the reads arrived.
    */
-  public void offerReads(Reads reads) {
-    HeldGrant held = findHeldGrant(reads.grant());
-    if (held != null
-        && witness.confirmsGrant(reads.grant())
-        && hasAppliedActivation(reads.grant())
-        && (!reads.leased() || leases.confirmsGrant(reads.grant()))) {
-      held.offerReads(reads.queries(), reads.lastIntentNumber());
+  public void offerReads(HeldReads reads) {
+    reads.retainGrants(
+        grant ->
+            witness.confirmsGrant(grant.getPosition())
+                && hasAppliedActivation(grant.getPosition())
+                && (!reads.isLeased() || leases.confirmsGrant(grant.getPosition())));
+    SelectedQueries queries = reads.selectQueries();
+    if (queries != null) {
+      intents.offerReads(queries, reads.lastIntentId);
     }
   }
 
   /** Passes to {@code output} the intents to send again. A new leader gets them before new ones. */
   public void resendIntents(Consumer<Proposal> output) {
     boolean leaderChanged = observedLeader != local.terms().getLeader();
-    if (!sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS) && !leaderChanged) {
-      return;
+    if (sinceScan.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS) || leaderChanged) {
+      observedLeader = local.terms().getLeader();
+      intents.resendIntents(witness::findOpenGrant, leaderChanged, output);
     }
-    observedLeader = local.terms().getLeader();
-    heldGrants.keySet().removeIf(position -> findOwnGrant(position) == null);
-    for (HeldGrant held : heldGrants.values()) {
-      held.resendIntents(
-          Objects.requireNonNull(findOwnGrant(held.getPosition())), leaderChanged, output);
-    }
-    updateIntentBytes();
   }
 
   /** Drops the applied intents, and answers the reads that waited for them. */
   public void flush() {
-    heldGrants.values().forEach(HeldGrant::dropAppliedIntents);
-    updateIntentBytes();
+    intents.dropAppliedIntents();
   }
 
   private boolean hasAppliedActivation(LogPosition grant) {
     Grant applied = applier.getState().getGrants().findByPosition(grant);
     return applied != null && applied.isActive();
-  }
-
-  private void updateIntentBytes() {
-    intentBytes = 0;
-    for (HeldGrant held : heldGrants.values()) {
-      intentBytes += held.getSizeBytes();
-    }
-  }
-
-  private @Nullable HeldGrant findHeldGrant(LogPosition position) {
-    return findOwnGrant(position) == null
-        ? null
-        : heldGrants.computeIfAbsent(
-            position,
-            _ -> new HeldGrant(context, applier, position, loadMeter::recordRegionalReads));
-  }
-
-  private @Nullable Grant findOwnGrant(LogPosition position) {
-    Grant grant = witness.findOpenGrant(position);
-    return grant != null && isOwnGrant(grant) ? grant : null;
   }
 }

@@ -87,6 +87,14 @@ public final class AppliedState {
     return grants;
   }
 
+  /** Returns whether this state has applied the end of the grant at {@code position}. */
+  public boolean hasEndedGrant(LogPosition position) {
+    return term > position.term()
+        || (term == position.term()
+            && index >= position.index()
+            && grants.findByPosition(position) == null);
+  }
+
   /** Returns the indexes that restores and recoveries have skipped in this state's history. */
   public IndexSet getLostIndexes() {
     return lostIndexes;

@@ -16,6 +16,10 @@ public record SelectedQueries(QueryBatch batch, @Nullable BitSet scopeSlots) {
   }
 
   public boolean containsPosition(int position) {
-    return scopeSlots == null || scopeSlots.get(batch.getScopeSlot(position));
+    return containsSlot(batch.getScopeSlot(position));
+  }
+
+  public boolean containsSlot(int slot) {
+    return scopeSlots == null || scopeSlots.get(slot);
   }
 }

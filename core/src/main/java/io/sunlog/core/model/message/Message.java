@@ -390,14 +390,14 @@ public sealed interface Message {
   /**
    * Asks a holder for {@link RegionalReply} messages.
    *
-   * @param witnessed whether the sender has confirmed {@code grant} as its witness, since the
-   *     {@code queries} arrived
-   * @param leased whether it has likewise confirmed the grant's lease
+   * @param grants the ascending indexes of those of {@code term} that the sender has confirmed
+   *     since the {@code queries} arrived
+   * @param leased whether it has confirmed their leases; otherwise it has as their witness
    */
   record RegionalRead(
       long requestId,
-      LogPosition grant,
-      boolean witnessed,
+      long term,
+      @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants,
       boolean leased,
       @Wire.Size(min = 1) List<byte[]> queries)
       implements RegionalMessage {}
