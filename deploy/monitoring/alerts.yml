@@ -147,13 +147,13 @@ groups:
         expr: max by (cluster_id) (sunlog_memory_used_bytes{state="inventory"} / sunlog_memory_budget_bytes) > 0.7
         labels: {severity: warning}
         annotations:
-          summary: "The inventory of cluster {{ $labels.cluster_id }} uses over 70% of its memory budget. Delete past events, or enlarge the heaps."
+          summary: "The inventory of cluster {{ $labels.cluster_id }} uses over 70% of its budget. Enlarge the data volumes, or delete past events."
 
       - alert: SunlogMemoryBudgetExhausted
         expr: max by (cluster_id) (sunlog_memory_used_bytes{state="inventory"} / sunlog_memory_budget_bytes) > 0.95
         labels: {severity: critical}
         annotations:
-          summary: "The inventory of cluster {{ $labels.cluster_id }} uses over 95% of its memory budget. At 100% it rejects new events, holds and orders."
+          summary: "The inventory of cluster {{ $labels.cluster_id }} uses over 95% of its budget. At 100% it rejects new events, holds and orders."
 
       - alert: SunlogFileDescriptorsLow
         expr: process_open_fds{job="sunlog"} > 0.8 * process_max_fds

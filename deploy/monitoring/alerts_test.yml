@@ -387,11 +387,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, cluster_id: c}
             exp_annotations:
-              summary: "The inventory of cluster c uses over 70% of its memory budget. Delete past events, or enlarge the heaps."
+              summary: "The inventory of cluster c uses over 70% of its budget. Enlarge the data volumes, or delete past events."
       - {alertname: SunlogMemoryBudgetExhausted, eval_time: 1m, exp_alerts: []}
       - alertname: SunlogMemoryBudgetExhausted
         eval_time: 2m
         exp_alerts:
           - exp_labels: {severity: critical, cluster_id: c}
             exp_annotations:
-              summary: "The inventory of cluster c uses over 95% of its memory budget. At 100% it rejects new events, holds and orders."
+              summary: "The inventory of cluster c uses over 95% of its budget. At 100% it rejects new events, holds and orders."

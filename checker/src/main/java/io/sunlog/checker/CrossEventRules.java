@@ -12,8 +12,9 @@ import java.util.stream.LongStream;
 final class CrossEventRules {
   private final boolean isPartial;
   private final LongStream.Builder identityHashes = LongStream.builder();
-  private long modelledBytes;
-  private long budgetBytes = Long.MAX_VALUE;
+  private ModelledSize size = ModelledSize.ZERO;
+  private long memoryBudgetBytes = Long.MAX_VALUE;
+  private long diskBudgetBytes;
   private boolean hasWrongBudgetVerdict;
   private long createdEventCount;
   private long createdSeatCount;
@@ -25,17 +26,18 @@ final class CrossEventRules {
   /** Adds the next entry of the feed, after its partition has applied it. */
   void addEntry(RoutedEntry routed) {
     if (routed.entry.hasMemoryBudget()) {
-      budgetBytes = routed.entry.getMemoryBudget().getInventoryBytes();
+      memoryBudgetBytes = routed.entry.getMemoryBudget().getInventoryBytes();
+      diskBudgetBytes = routed.entry.getMemoryBudget().getInventoryDiskBytes();
     } else if (routed.entry.hasWrite()) {
-      addWrite(routed.entry.getWrite());
+      addWrite(routed.entry.getWrite(), routed.eventBytes);
     }
-    modelledBytes += routed.addedBytes;
+    size = size.addSize(routed.addedSize);
   }
 
-  private void addWrite(WriteEntry write) {
+  private void addWrite(WriteEntry write, long eventBytes) {
     identityHashes.add(Fingerprints.hashIdentity(write.getClientId(), write.getSequence()));
     Request request = write.getRequest();
-    boolean isBudgetReached = modelledBytes >= budgetBytes;
+    boolean isBudgetReached = size.reachesBudget(eventBytes, memoryBudgetBytes, diskBudgetBytes);
     if (!Responses.isOk(write.getResult())) {
       hasWrongBudgetVerdict |=
           !isBudgetReached && write.getResult().getReason().equals(InventoryModel.BUDGET_REASON);
@@ -60,7 +62,7 @@ final class CrossEventRules {
 
   /**
    * Returns true only if all rules hold. It can return false although they do: hashes can collide,
-   * and deleted events count toward the capacity. Call it once.
+   * and deleted events count toward the capacity, which is that of version 1. Call it once.
    */
   boolean areSatisfied() {
     long[] hashes = identityHashes.build().toArray();
@@ -71,6 +73,6 @@ final class CrossEventRules {
       }
     }
     return (isPartial || !hasWrongBudgetVerdict)
-        && InventoryModel.isWithinCapacity(createdEventCount, createdSeatCount);
+        && InventoryModel.isWithinCapacity(/* version= */ 1, createdEventCount, createdSeatCount);
   }
 }

@@ -43,7 +43,7 @@ final class EventPartition {
     for (Step step : steps) {
       switch (step) {
         case RoutedOperation routed -> sweep.invokeOperation(routed.operation());
-        case RoutedEntry routed -> routed.addedBytes = sweep.applyEntry(routed.entry, routed.cause);
+        case RoutedEntry routed -> sweep.applyEntry(routed);
       }
     }
     hasViolation = sweep.hasViolation();

@@ -27,12 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InventoryModel {
   /** The highest inventory version that the model implements. */
-  public static final int LATEST_VERSION = 2;
+  public static final int LATEST_VERSION = 3;
 
   static final String BUDGET_REASON = "memory_budget_exceeded";
 
-  private static final int MAX_EVENTS = 100_000;
-  private static final long MAX_TOTAL_SEATS = 500_000_000;
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
   private static final int MAX_SECTIONS_PER_EVENT = 4096;
   private static final int MAX_CATEGORIES_PER_EVENT = 60;
@@ -42,8 +40,9 @@ public final class InventoryModel {
   private final IntConsumer seatChangeListener;
   private int version = 1;
   private long totalSeatCount;
-  private long modelledBytes;
-  private long budgetBytes = Long.MAX_VALUE;
+  private ModelledSize size = ModelledSize.ZERO;
+  private long memoryBudgetBytes = Long.MAX_VALUE;
+  private long diskBudgetBytes;
 
   public InventoryModel() {
     this(seat -> {});
@@ -66,7 +65,12 @@ public final class InventoryModel {
 
   /** Executes a {@code memory_budget} entry. */
   public void setMemoryBudget(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+    memoryBudgetBytes = budgetBytes;
+  }
+
+  /** Takes the {@code inventory_disk_bytes} of a {@code memory_budget} entry. */
+  public void setDiskBudget(long budgetBytes) {
+    diskBudgetBytes = budgetBytes;
   }
 
   /** Selects the rules of an inventory version. It is 1 before the first call. */
@@ -76,7 +80,21 @@ public final class InventoryModel {
 
   /** Returns the size that the memory budget limits. */
   public long getModelledBytes() {
-    return modelledBytes;
+    return size.totalBytes();
+  }
+
+  ModelledSize getSize() {
+    return size;
+  }
+
+  /** Returns 0 for an event that does not exist. */
+  long getEventBytes(String eventId) {
+    EventModel event = events.get(eventId);
+    return event == null ? 0 : event.getModelledBytes();
+  }
+
+  private boolean isBudgetReached(long eventBytes) {
+    return size.reachesBudget(eventBytes, memoryBudgetBytes, diskBudgetBytes);
   }
 
   /** Executes an expiry of {@code holdIds}, and returns its entry of the change feed. */
@@ -87,7 +105,7 @@ public final class InventoryModel {
     if (event == null) {
       return expiry.build();
     }
-    long previousBytes = event.getModelledBytes();
+    ModelledSize previous = ModelledSize.measureEvent(event);
     for (String holdId : holdIds) {
       Booking hold = event.expireHold(holdId, logTimeMillis);
       if (hold != null) {
@@ -97,7 +115,7 @@ public final class InventoryModel {
         }
       }
     }
-    modelledBytes += event.getModelledBytes() - previousBytes;
+    size = size.subtractSize(previous).addSize(ModelledSize.measureEvent(event));
     return expiry.build();
   }
 
@@ -113,8 +131,10 @@ public final class InventoryModel {
     return event == null ? createRejection("event_not_found") : ModelReads.readEvent(event, read);
   }
 
-  static boolean isWithinCapacity(long eventCount, long seatCount) {
-    return eventCount <= MAX_EVENTS && seatCount <= MAX_TOTAL_SEATS;
+  static boolean isWithinCapacity(int version, long eventCount, long seatCount) {
+    return version < 3
+        ? eventCount <= 100_000 && seatCount <= 500_000_000
+        : eventCount <= 2_000_000 && seatCount <= 10_000_000_000L;
   }
 
   @Nullable EventModel findEvent(String eventId) {
@@ -136,19 +156,23 @@ public final class InventoryModel {
       if (!write.getDeleteEvent().getForce() && event.holds.size() + event.orders.size() > 0) {
         return createRejection("event_not_empty");
       }
-      modelledBytes -= event.getModelledBytes();
+      size = size.subtractSize(ModelledSize.measureEvent(event));
       events.remove(event.id);
       totalSeatCount -= event.seats.getSeatCount();
       return createOk().build();
     }
-    long previousBytes = event.getModelledBytes();
+    ModelledSize previous = ModelledSize.measureEvent(event);
     Response response =
         write.hasAddSections()
             ? addSections(event, write.getAddSections())
             : new EventWrite(
-                    event, index, logTimeMillis, modelledBytes >= budgetBytes, version >= 2)
+                    event,
+                    index,
+                    logTimeMillis,
+                    isBudgetReached(previous.totalBytes()),
+                    version >= 2)
                 .applyWrite(write);
-    modelledBytes += event.getModelledBytes() - previousBytes;
+    size = size.subtractSize(previous).addSize(ModelledSize.measureEvent(event));
     return response;
   }
 
@@ -191,10 +215,10 @@ public final class InventoryModel {
         || layout.getSeatCount() + seatCount > MAX_SEATS_PER_EVENT
         || categories.size() > MAX_CATEGORIES_PER_EVENT
         || SeatLayout.countMapItems(sections) > MAX_MAP_ITEMS_PER_EVENT
-        || !isWithinCapacity(events.size(), totalSeatCount + seatCount)) {
+        || !isWithinCapacity(version, events.size(), totalSeatCount + seatCount)) {
       return createRejection("capacity_exceeded");
     }
-    if (modelledBytes >= budgetBytes) {
+    if (isBudgetReached(event.getModelledBytes())) {
       return createRejection(BUDGET_REASON);
     }
     event.extendLayout(new SeatLayout(sections, categories));
@@ -212,15 +236,15 @@ public final class InventoryModel {
     if (events.containsKey(request.getEventId())) {
       return createRejection("event_exists");
     }
-    if (!isWithinCapacity(events.size() + 1L, totalSeatCount + seatCount)) {
+    if (!isWithinCapacity(version, events.size() + 1L, totalSeatCount + seatCount)) {
       return createRejection("capacity_exceeded");
     }
-    if (modelledBytes >= budgetBytes) {
+    if (isBudgetReached(0)) {
       return createRejection(BUDGET_REASON);
     }
     EventModel event = new EventModel(request, seatChangeListener);
     events.put(event.id, event);
-    modelledBytes += event.getModelledBytes();
+    size = size.addSize(ModelledSize.measureEvent(event));
     totalSeatCount += seatCount;
     return createOk().build();
   }

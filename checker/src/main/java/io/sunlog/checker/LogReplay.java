@@ -92,8 +92,8 @@ final class LogReplay {
     return firstEntry == null ? 0 : Math.max(0, firstEntry.getIndex() - 1);
   }
 
-  long getModelledBytes() {
-    return model.getModelledBytes();
+  InventoryModel getModel() {
+    return model;
   }
 
   PendingReads getPendingReads() {
@@ -164,6 +164,7 @@ final class LogReplay {
       setVersion(entry.getClusterVersion().getInventory());
     } else if (entry.hasMemoryBudget()) {
       model.setMemoryBudget(entry.getMemoryBudget().getInventoryBytes());
+      model.setDiskBudget(entry.getMemoryBudget().getInventoryDiskBytes());
     } else if (entry.hasExpiry() && isReplayed(entry.getExpiry().getEventId())) {
       applyExpiry(entry, expiryListener);
     }
@@ -198,6 +199,7 @@ final class LogReplay {
     checkSoldSeats(entry, eventId);
     if (!hasAllEvents) {
       // The size of the events that are not replayed is unknown, so either verdict is valid.
+      model.setDiskBudget(0);
       model.setMemoryBudget(
           write.getResult().getReason().equals(InventoryModel.BUDGET_REASON) ? 0 : Long.MAX_VALUE);
     }

@@ -23,7 +23,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Visits invocations and completions in time order, and replays the log only as far as completed
@@ -105,20 +104,26 @@ final class RealTimeSweep {
   }
 
   /**
-   * Applies {@code entry} at the completion of {@code cause}, or after all operations if that is
-   * null. Returns the change to the modelled size.
+   * Applies the entry of {@code routed} at the completion of its cause, or after all operations if
+   * that is null, and records the sizes in it.
    */
-  long applyEntry(LogEntry entry, @Nullable Operation cause) {
+  void applyEntry(RoutedEntry routed) {
+    LogEntry entry = routed.entry;
+    Operation cause = routed.cause;
     if (cause == null) {
       completeAllOperations();
     } else {
       completeOperationsBefore(cause.completeNanos());
     }
-    long previousBytes = replay.getModelledBytes();
+    InventoryModel model = replay.getModel();
+    ModelledSize previous = model.getSize();
+    if (entry.hasWrite()) {
+      routed.eventBytes = model.getEventBytes(Requests.getEventId(entry.getWrite().getRequest()));
+    }
     replay.applyEntry(entry, expiryListener);
     raiseBound(new LowerBound(entry.getIndex(), cause));
     expiredLifetimes.clear();
-    return replay.getModelledBytes() - previousBytes;
+    routed.addedSize = model.getSize().subtractSize(previous);
   }
 
   boolean hasViolation() {

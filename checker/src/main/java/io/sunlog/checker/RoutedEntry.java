@@ -12,7 +12,10 @@ final class RoutedEntry implements EventPartition.Step {
   @Nullable Operation cause;
 
   /** The entry's change to the size that the memory budget limits. */
-  long addedBytes;
+  ModelledSize addedSize = ModelledSize.ZERO;
+
+  /** The modelled size of a write's event before it. */
+  long eventBytes;
 
   RoutedEntry(LogEntry entry) {
     this.entry = entry;

@@ -98,6 +98,7 @@ record HeartbeatExchange(
             context.getNowNanos(),
             local.log().getLogTimeMillis(),
             context.getLimits().heapBytes(),
+            context.getLimits().volumeBytes(),
             reporter.versions().createOwnReport(),
             peerWatermarks.createReport(sender, heartbeat),
             terms.getTerm(),

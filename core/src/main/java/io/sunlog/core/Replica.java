@@ -72,8 +72,10 @@ import io.sunlog.core.transfer.LogTailExchange;
 import io.sunlog.core.transfer.SnapshotOfferGate;
 import io.sunlog.core.transfer.SnapshotReceiver;
 import io.sunlog.core.transfer.SnapshotSender;
+import io.sunlog.core.transfer.UnitRepairer;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ScopeDemand;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +104,7 @@ public final class Replica {
   private final Snapshotter snapshotter;
   private final SnapshotSender snapshotSender;
   private final SnapshotReceiver snapshotReceiver;
+  private final UnitRepairer unitRepairer;
   private final Follower follower;
   private final LogChunkSender logChunkSender;
   private final CatchUp catchUp;
@@ -166,6 +169,7 @@ public final class Replica {
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local, loader);
+    unitRepairer = new UnitRepairer(context, local, applier);
     follower = new Follower(context, local, recovery, revertDetector, applier);
     logChunkSender = new LogChunkSender(context, local, snapshotter, snapshotSender);
     catchUp = new CatchUp(context, local, follower, snapshotReceiver);
@@ -275,6 +279,7 @@ public final class Replica {
   /** Takes a batch from a {@link RequestChannel}. */
   public void submitBatch(PendingBatch batch, ClockReading now) {
     context.advanceClocks(now);
+    batch.prefetchState(applier.getLoads());
     gateway.submitBatch(batch);
   }
 
@@ -373,6 +378,7 @@ public final class Replica {
       case PARTIAL_BULK_MESSAGE -> {
         recovery.recordTransferProgress(peer);
         catchUp.recordPartialMessage(peer);
+        unitRepairer.recordPartialMessage(peer);
         logTails.recordPartialMessage(peer);
       }
     }
@@ -398,6 +404,9 @@ public final class Replica {
                   logChunkSender.getNeededIndex(),
                   replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
+      case DiskEvent.UnitsLoaded loaded -> applier.getLoads().completeLoad(loaded);
+      case DiskEvent.UnitChunkRead read -> unitRepairer.completeRead(read);
+      case DiskEvent.UnitRepaired repaired -> unitRepairer.completeRepair(repaired);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
       case DiskEvent.FeedServed read when read.request().peer() == context.getSelf() ->
           logComparison.completeRead(read);
@@ -522,6 +531,7 @@ public final class Replica {
       catchUp.startIfCutOffFromLeader();
     }
     catchUp.advanceTime();
+    unitRepairer.advanceTime();
     logTails.advanceTime();
     feedHistory.advanceTime();
     reads.advanceTime();
@@ -597,6 +607,11 @@ public final class Replica {
         && local.peers().hasConnectedPeer(Message.Heartbeat::electable)) {
       local.drain().recordResponsibility();
     }
+  }
+
+  /** Returns the applied state's pager, or null if the state is not paged. */
+  public @Nullable Pager getPager() {
+    return applier.getLoads().getPager();
   }
 
   /** Captures the applied state machine, for another thread to write. */
@@ -721,6 +736,8 @@ public final class Replica {
       }
       case Message.ProxyReply reply -> controlRequests.handleProxyReply(reply);
       case Message.ProxyBatchMessage batch -> gateway.handleMessage(sender, senderBootId, batch);
+      case Message.UnitChunkRequest request -> unitRepairer.handleRequest(sender, request);
+      case Message.UnitChunk chunk -> unitRepairer.handleChunk(sender, chunk);
       case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
       case Message.SnapshotChunk chunk -> catchUp.handleSnapshotChunk(sender, chunk);
     }
@@ -765,7 +782,7 @@ public final class Replica {
       applier.installState(state);
       local.dropUncomparedEntries(state.getIndex());
       feedHistory.skipThrough(event.snapshot().position().index());
-      snapshotter.completeInstall(event.snapshot());
+      snapshotter.completeInstall(event.snapshot(), state.equals(applier.getState()));
       gateway.handleSnapshotInstall();
     }
   }

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A movable view of a byte range, compared by content. */
 final class ByteSlice {
+  private static final long FNV_OFFSET_BASIS = 0xCBF29CE484222325L;
+  private static final long FNV_PRIME = 0x100000001B3L;
+
   private byte[] bytes = {};
   private int start;
   private int end;
@@ -32,9 +35,18 @@ final class ByteSlice {
 
   /** Returns the 64-bit FNV-1a hash. Scopes derive from it, so it must never change. */
   long computeHash() {
-    long hash = 0xCBF29CE484222325L;
+    long hash = FNV_OFFSET_BASIS;
     for (int i = start; i < end; i++) {
-      hash = (hash ^ (bytes[i] & 0xFF)) * 0x100000001B3L;
+      hash = (hash ^ (bytes[i] & 0xFF)) * FNV_PRIME;
+    }
+    return hash;
+  }
+
+  /** Returns the {@link #computeHash} of {@code text} if that is ASCII. */
+  static long computeAsciiHash(String text) {
+    long hash = FNV_OFFSET_BASIS;
+    for (int i = 0; i < text.length(); i++) {
+      hash = (hash ^ text.charAt(i)) * FNV_PRIME;
     }
     return hash;
   }

@@ -49,6 +49,9 @@ final class Event {
   private boolean cancelled;
   private long captureCountAtLastChange = -1;
 
+  /** Only a hint for the eviction, so threads share it without synchronization. */
+  private boolean used = true;
+
   private EventSettings settingsPart;
 
   Event(EventSettings definition, SeatLayout layout, ExpirySchedule schedule) {
@@ -60,6 +63,19 @@ final class Event {
     onSale = definition.onSale();
     cancelled = definition.cancelled();
     settingsPart = createSettingsPart();
+  }
+
+  void markUsed() {
+    if (!used) {
+      used = true;
+    }
+  }
+
+  /** Returns whether the event has been used since the last call. */
+  boolean takeUsedMark() {
+    boolean wasUsed = used;
+    used = false;
+    return wasUsed;
   }
 
   /** Notes a change, and returns whether it is the first after {@code captureCount} captures. */
@@ -83,24 +99,23 @@ final class Event {
     return parts;
   }
 
-  /** Reads the parts after {@link SnapshotPart#EVENT}, and returns the kind that follows them. */
-  SnapshotPart restoreParts(DataInputStream input) throws IOException {
-    while (true) {
-      SnapshotPart kind = SnapshotPart.readKind(input);
-      switch (kind) {
-        case EXPIRED_HOLDS -> expiredHolds.restoreIds(SnapshotPart.readBody(input));
-        case BLOCKED_SEATS -> seats.restoreBlocked(SnapshotPart.readBody(input));
-        case HOLD_PAGE -> holds.restorePage(input);
-        case ORDER_PAGE -> orders.restorePage(input);
-        case EVENT, EXTENDED_EVENT, END -> {
-          holds.forEachReservation(hold -> schedule.addHold(getId(), hold));
-          return kind;
-        }
-      }
+  /** Reads a part after the settings, whose {@code kind} has been read. */
+  void restorePart(SnapshotPart kind, DataInputStream input) throws IOException {
+    switch (kind) {
+      case EXPIRED_HOLDS -> expiredHolds.restoreIds(SnapshotPart.readBody(input));
+      case BLOCKED_SEATS -> seats.restoreBlocked(SnapshotPart.readBody(input));
+      case HOLD_PAGE -> holds.restorePage(input);
+      case ORDER_PAGE -> orders.restorePage(input);
+      default -> throw new IllegalArgumentException("a part of kind " + kind + " is in an event");
     }
   }
 
-  /** Derives the seats and buyer indexes after {@link #restoreParts}. It uses no shared state. */
+  /** Adds the restored holds to the expiry schedule, where they stay after an eviction. */
+  void scheduleExpiries() {
+    holds.forEachReservation(hold -> schedule.addHold(getId(), hold));
+  }
+
+  /** Derives the seats and buyer indexes after {@link #restorePart}. It uses no shared state. */
   void indexRestoredParts() {
     holds.indexRestoredPages(seats::setOwner);
     orders.indexRestoredPages((sold, orderId) -> seats.setOwner(sold, -orderId));
@@ -137,6 +152,10 @@ final class Event {
 
   ReservationTable getTable(ReservationKind kind) {
     return kind == ReservationKind.HOLD ? holds : orders;
+  }
+
+  int getHoldCount() {
+    return holds.getCount();
   }
 
   boolean hasReservations() {

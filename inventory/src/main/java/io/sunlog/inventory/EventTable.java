@@ -5,27 +5,37 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events by id. One thread changes it, while others look up other ids: its chains are
- * immutable, and every version of a chain has all the events that were not added or removed.
+ * The resident events by scope and id. One thread at a time changes it, while others look up
+ * events: its chains are immutable, and every version of a chain has all the events that were not
+ * added or removed.
  */
 final class EventTable {
-  private static final int HASH_MULTIPLIER = 0x9E3779B9;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  private record Link(int hash, String eventId, Event event, @Nullable Link next) {}
+  private record Link(long scope, String eventId, Event event, @Nullable Link next) {}
 
   private volatile @Nullable Link[] buckets = new Link[16];
-
   private int eventCount;
 
   @Nullable Event findEvent(String eventId) {
     @Nullable Link[] table = buckets;
-    int hash = eventId.hashCode();
-    for (Link link = table[getBucket(hash, table)]; link != null; link = link.next()) {
-      if (link.hash() == hash && link.eventId().equals(eventId)) {
+    long scope = ByteSlice.computeAsciiHash(eventId);
+    for (Link link = table[getBucket(scope, table)]; link != null; link = link.next()) {
+      if (link.scope() == scope && link.eventId().equals(eventId)) {
         return link.event();
       }
     }
     return null;
+  }
+
+  boolean containsScope(long scope) {
+    @Nullable Link[] table = buckets;
+    for (Link link = table[getBucket(scope, table)]; link != null; link = link.next()) {
+      if (link.scope() == scope) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds an event whose id is absent. */
@@ -42,7 +52,7 @@ final class EventTable {
 
   void removeEvent(Event event) {
     @Nullable Link[] table = buckets;
-    int bucket = getBucket(event.getId().hashCode(), table);
+    int bucket = getBucket(ByteSlice.computeAsciiHash(event.getId()), table);
     Link chain = null;
     for (Event other : listEvents(table[bucket])) {
       chain = other.equals(event) ? chain : createLink(other, chain);
@@ -52,14 +62,14 @@ final class EventTable {
   }
 
   private static void prependEvent(Event event, @Nullable Link[] table) {
-    int bucket = getBucket(event.getId().hashCode(), table);
+    int bucket = getBucket(ByteSlice.computeAsciiHash(event.getId()), table);
     table[bucket] = createLink(event, table[bucket]);
   }
 
   private static Link createLink(Event event, @Nullable Link next) {
     // A lookup reads the link and its id, and this copy lies next to the link in memory.
     String eventId = String.valueOf(event.getId().toCharArray());
-    return new Link(eventId.hashCode(), eventId, event, next);
+    return new Link(ByteSlice.computeAsciiHash(eventId), eventId, event, next);
   }
 
   private static List<Event> listEvents(@Nullable Link chain) {
@@ -70,7 +80,7 @@ final class EventTable {
     return events;
   }
 
-  private static int getBucket(int hash, @Nullable Link[] table) {
-    return (hash * HASH_MULTIPLIER) >>> Integer.numberOfLeadingZeros(table.length - 1);
+  private static int getBucket(long scope, @Nullable Link[] table) {
+    return (int) ((scope * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(table.length - 1));
   }
 }

@@ -22,49 +22,44 @@ import io.sunlog.inventory.Result.EventPage;
 import io.sunlog.inventory.Result.Expired;
 import io.sunlog.inventory.Result.Rejected;
 import io.sunlog.inventory.Result.SectionsAdded;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The ticket inventory as a state machine. docs/inventory.md states its rules. */
 public final class Inventory implements StateMachine {
   /** The scope of records and malformed commands, which affect no read of an event. */
-  private static final long NO_EVENT_SCOPE = -1;
+  static final long NO_EVENT_SCOPE = -1;
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
-  /** Version 3 only adds to version 2, so a snapshot can share parts with one of that version. */
-  private static final int SNAPSHOT_VERSION = 3;
-
-  private static final int MIN_SNAPSHOT_VERSION = 2;
-
-  private final EventTable events = new EventTable();
-  private final NavigableMap<String, Event> sortedEvents = new TreeMap<>();
-  private final SeatLayouts layouts = new SeatLayouts();
-  private final EventImages images = new EventImages();
-  private final ExpirySchedule schedule = new ExpirySchedule();
+  private final EventStore events;
+  private final EventTotals totals;
 
   /** Conflict tests read it during another event's command. */
   private volatile long appliedIndex;
 
-  private long totalSeatCount;
-  private long modelledBytes;
-  private long budgetBytes = Long.MAX_VALUE;
+  private long memoryBudgetBytes = Long.MAX_VALUE;
+  private long diskBudgetBytes;
 
   /** Under version 1, the commands of that version have its results. */
   private int enabledVersion = 1;
+
+  public Inventory() {
+    this(new EventStore(), 0);
+  }
+
+  Inventory(EventStore events, long appliedIndex) {
+    this.events = events;
+    this.appliedIndex = appliedIndex;
+    totals = events.getTotals();
+  }
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
@@ -78,11 +73,14 @@ public final class Inventory implements StateMachine {
     } catch (IllegalArgumentException malformed) {
       return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
     }
-    return ResultCodec.encodeResult(
-        switch (decoded) {
-          case AppendRecord _ -> new Done();
-          case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
-        });
+    byte[] result =
+        ResultCodec.encodeResult(
+            switch (decoded) {
+              case AppendRecord _ -> new Done();
+              case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
+            });
+    events.evictEvents();
+    return result;
   }
 
   /** A repeated hold or extension reports the hold's remaining time, which is 0 if it is gone. */
@@ -131,12 +129,22 @@ public final class Inventory implements StateMachine {
 
   @Override
   public void setMemoryBudget(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+    memoryBudgetBytes = budgetBytes;
+  }
+
+  @Override
+  public void setDiskBudget(long budgetBytes) {
+    diskBudgetBytes = budgetBytes;
+  }
+
+  @Override
+  public Optional<Pager> getPager() {
+    return Optional.of(new EventPager(events));
   }
 
   @Override
   public long getModelledBytes() {
-    return modelledBytes;
+    return totals.getModelledBytes();
   }
 
   @Override
@@ -188,27 +196,14 @@ public final class Inventory implements StateMachine {
 
   @Override
   public List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {
-    return schedule.getDueCommands(
-        logTimeMillis, command -> pendingScopes.contains(computeScope(command)));
+    return events
+        .getSchedule()
+        .getDueCommands(logTimeMillis, command -> pendingScopes.contains(computeScope(command)));
   }
 
   @Override
   public Snapshot captureSnapshot() {
-    long capturedIndex = getAppliedIndex();
-    int snapshotVersion = enabledVersion == 1 ? MIN_SNAPSHOT_VERSION : SNAPSHOT_VERSION;
-    Supplier<List<Snapshot>> eventParts = images.captureEvents();
-    return Snapshot.concatenateParts(
-        () -> {
-          List<Snapshot> parts = new ArrayList<>();
-          parts.add(
-              output -> {
-                output.writeInt(snapshotVersion);
-                output.writeLong(capturedIndex);
-              });
-          parts.addAll(eventParts.get());
-          parts.add(output -> SnapshotPart.END.writePart(output, new byte[0]));
-          return parts;
-        });
+    return events.captureSnapshot(getAppliedIndex());
   }
 
   @Nullable Event findEvent(String eventId) {
@@ -217,47 +212,6 @@ public final class Inventory implements StateMachine {
 
   long getAppliedIndex() {
     return appliedIndex;
-  }
-
-  static Inventory restoreSnapshot(DataInputStream input, InventoryFactory.TaskRunner taskRunner)
-      throws IOException {
-    int version = input.readInt();
-    if (version < MIN_SNAPSHOT_VERSION || version > SNAPSHOT_VERSION) {
-      throw new IOException(
-          "the inventory snapshot has version "
-              + version
-              + ", expected "
-              + MIN_SNAPSHOT_VERSION
-              + " to "
-              + SNAPSHOT_VERSION);
-    }
-    Inventory inventory = new Inventory();
-    inventory.appliedIndex = input.readLong();
-    try {
-      SnapshotPart kind = SnapshotPart.readKind(input);
-      while (kind != SnapshotPart.END) {
-        EventSettings definition = EventSettings.decodeBody(kind, SnapshotPart.readBody(input));
-        if (inventory.findEvent(definition.eventId()) != null
-            || inventory.createEvent(definition) instanceof Rejected) {
-          throw new IllegalArgumentException(
-              "event " + definition.eventId() + " is repeated or exceeds the capacity");
-        }
-        kind =
-            Objects.requireNonNull(inventory.sortedEvents.get(definition.eventId()))
-                .restoreParts(input);
-      }
-      SnapshotPart.readBody(input);
-      taskRunner.runTasks(
-          inventory.sortedEvents.values().stream()
-              .<Runnable>map(event -> event::indexRestoredParts)
-              .toList());
-      inventory.modelledBytes =
-          inventory.sortedEvents.values().stream().mapToLong(Event::getModelledBytes).sum();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
-      throw new IOException(
-          "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
-    }
-    return inventory;
   }
 
   private Result applyToEvent(long index, long timeMillis, EventCommand command) {
@@ -269,10 +223,12 @@ public final class Inventory implements StateMachine {
         default -> new Rejected(Rejection.EVENT_NOT_FOUND);
       };
     }
-    images.markChanged(event);
+    events.markChanged(event);
     long previousBytes = event.getModelledBytes();
+    int previousHoldCount = event.getHoldCount();
     Result result = changeEvent(index, timeMillis, event, command);
-    modelledBytes += event.getModelledBytes() - previousBytes;
+    totals.addChange(
+        event.getModelledBytes() - previousBytes, event.getHoldCount() - previousHoldCount);
     return result;
   }
 
@@ -281,47 +237,51 @@ public final class Inventory implements StateMachine {
       case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
       case SetOnSale set -> event.setOnSale(set.onSale());
       case DeleteEvent delete -> deleteEvent(event, delete.force());
-      case SeatRequest request -> event.takeSeats(index, timeMillis, request, isBelowBudget());
+      case SeatRequest request ->
+          event.takeSeats(index, timeMillis, request, isBelowBudget(event.getModelledBytes()));
       case PurchaseHold purchase -> event.purchaseHold(index, purchase, enabledVersion);
       case ReleaseHold release -> event.releaseHold(release, enabledVersion);
       case ExtendHold extend -> event.extendHold(timeMillis, extend);
       case RefundOrder refund -> event.refundOrder(refund, enabledVersion);
       case ExpireHolds expire -> event.expireHolds(timeMillis, expire, enabledVersion);
       case AddSections add -> addSections(event, add.plan());
-      case SetBlocked set -> event.setBlocked(set, isBelowBudget());
+      case SetBlocked set -> event.setBlocked(set, isBelowBudget(event.getModelledBytes()));
       case CancelEvent _ -> event.cancelSale();
     };
   }
 
-  private boolean isBelowBudget() {
-    return modelledBytes < budgetBytes;
+  /** With a disk budget, memory must hold only the indexes and the event of {@code eventBytes}. */
+  private boolean isBelowBudget(long eventBytes) {
+    return diskBudgetBytes == 0
+        ? totals.getModelledBytes() < memoryBudgetBytes
+        : totals.getModelledBytes() < diskBudgetBytes
+            && totals.getIndexBytes() + eventBytes < memoryBudgetBytes;
   }
 
-  /** Returns why the inventory cannot take the seats of {@code added}, or null if it can. */
-  private @Nullable Rejection findGrowthRejection(SeatPlan added) {
-    if (totalSeatCount + added.countSeats() > Limits.MAX_TOTAL_SEATS) {
+  /** Returns why an event of {@code eventBytes} cannot get {@code added}, or null if it can. */
+  private @Nullable Rejection findGrowthRejection(SeatPlan added, long eventBytes) {
+    long maxSeats = enabledVersion < 3 ? Limits.VERSION_2_MAX_TOTAL_SEATS : Limits.MAX_TOTAL_SEATS;
+    if (totals.getSeatCount() + added.countSeats() > maxSeats) {
       return Rejection.CAPACITY_EXCEEDED;
     }
-    if (!isBelowBudget()) {
+    if (!isBelowBudget(eventBytes)) {
       return Rejection.MEMORY_BUDGET_EXCEEDED;
     }
     return null;
   }
 
   private Result createEvent(EventSettings settings) {
+    int maxEvents = enabledVersion < 3 ? Limits.VERSION_2_MAX_EVENTS : Limits.MAX_EVENTS;
     Rejection rejection =
-        sortedEvents.size() >= Limits.MAX_EVENTS
+        totals.getEventCount() >= maxEvents
             ? Rejection.CAPACITY_EXCEEDED
-            : findGrowthRejection(settings.plan());
+            : findGrowthRejection(settings.plan(), 0);
     if (rejection != null) {
       return new Rejected(rejection);
     }
-    Event event = new Event(settings, layouts.acquireLayout(settings.plan()), schedule);
-    modelledBytes += event.getModelledBytes();
-    events.addEvent(event);
-    sortedEvents.put(event.getId(), event);
-    images.markChanged(event);
-    totalSeatCount += event.getSeats().getSeatCount();
+    events.addEvent(
+        new Event(
+            settings, events.getLayouts().acquireLayout(settings.plan()), events.getSchedule()));
     return new Done();
   }
 
@@ -331,14 +291,14 @@ public final class Inventory implements StateMachine {
     int addedCount = Math.toIntExact(added.countSeats());
     Rejection rejection = event.isCancelled() ? Rejection.EVENT_CANCELLED : plan.findRejection();
     if (rejection == null) {
-      rejection = findGrowthRejection(added);
+      rejection = findGrowthRejection(added, event.getModelledBytes());
     }
     if (rejection != null) {
       return new Rejected(rejection);
     }
-    event.extendToLayout(layouts.acquireLayout(plan));
-    layouts.releaseLayout(previous);
-    totalSeatCount += addedCount;
+    event.extendToLayout(events.getLayouts().acquireLayout(plan));
+    events.getLayouts().releaseLayout(previous);
+    totals.addSeats(addedCount);
     return new SectionsAdded(previous.getSeatCount(), addedCount);
   }
 
@@ -346,29 +306,16 @@ public final class Inventory implements StateMachine {
     if (!force && event.hasReservations()) {
       return new Rejected(Rejection.EVENT_NOT_EMPTY);
     }
-    modelledBytes -= event.getModelledBytes();
     event.cancelExpiries();
     events.removeEvent(event);
-    sortedEvents.remove(event.getId());
-    images.removeEvent(event);
-    layouts.releaseLayout(event.getSeats().getLayout());
-    totalSeatCount -= event.getSeats().getSeatCount();
     return new Done();
   }
 
   private Result listEvents(ListEvents query) {
-    List<EventListing> page = new ArrayList<>();
-    Iterator<Event> rest = sortedEvents.tailMap(query.afterEventId(), false).values().iterator();
-    while (rest.hasNext() && page.size() < query.limit()) {
-      Event event = rest.next();
-      page.add(
-          new EventListing(
-              event.getId(),
-              event.isOnSale(),
-              event.isCancelled(),
-              event.getSeats().getSeatCount()));
-    }
-    return new EventPage(page, rest.hasNext());
+    List<EventListing> listings = events.listEvents(query.afterEventId(), query.limit() + 1);
+    return new EventPage(
+        listings.subList(0, Math.min(listings.size(), query.limit())),
+        listings.size() > query.limit());
   }
 
   /** Returns the type of a command or query, or 0 if every version rejects its header. */

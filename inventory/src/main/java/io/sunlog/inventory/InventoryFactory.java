@@ -1,31 +1,13 @@
 package io.sunlog.inventory;
 
+import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.StateMachine;
-import io.sunlog.statemachine.StateMachineFactory;
+import io.sunlog.statemachine.StoredBytes;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.List;
 
 /** Creates and restores {@link Inventory} state machines. */
-public final class InventoryFactory implements StateMachineFactory {
-  /** Runs the independent tasks of a restore, one for each event. */
-  @FunctionalInterface
-  public interface TaskRunner {
-    /** Returns when all {@code tasks} have run, on any threads, or throws a task's exception. */
-    void runTasks(List<Runnable> tasks);
-  }
-
-  private final TaskRunner taskRunner;
-
-  /** Restores on the calling thread. */
-  public InventoryFactory() {
-    this(tasks -> tasks.forEach(Runnable::run));
-  }
-
-  public InventoryFactory(TaskRunner taskRunner) {
-    this.taskRunner = taskRunner;
-  }
-
+public final class InventoryFactory implements PagedStateMachineFactory {
   @Override
   public StateMachine createEmpty() {
     return new Inventory();
@@ -33,7 +15,17 @@ public final class InventoryFactory implements StateMachineFactory {
 
   @Override
   public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
-    return Inventory.restoreSnapshot(input, taskRunner);
+    return InventoryReader.restoreSnapshot(input);
+  }
+
+  @Override
+  public StateMachine openSnapshot(StoredBytes content) throws IOException {
+    return InventoryReader.openSnapshot(content);
+  }
+
+  @Override
+  public void verifySnapshot(DataInputStream input) throws IOException {
+    InventoryReader.verifySnapshot(input);
   }
 
   @Override

@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The inventory's size limits, and the checks that name the offending field and value. */
 public final class Limits {
-  public static final int MAX_EVENTS = 100_000;
-  public static final long MAX_TOTAL_SEATS = 500_000_000;
+  public static final int MAX_EVENTS = 2_000_000;
+  public static final long MAX_TOTAL_SEATS = 10_000_000_000L;
+
+  // The same limits before inventory version 3.
+  static final int VERSION_2_MAX_EVENTS = 100_000;
+  static final long VERSION_2_MAX_TOTAL_SEATS = 500_000_000;
+
   public static final int MAX_EVENT_SEATS = 10_000_000;
   public static final int MAX_EVENT_ID_LENGTH = 128;
   public static final int MAX_SECTIONS = 4096;

@@ -12,6 +12,12 @@ final class MemoryModel {
   /** For each remembered expiry, in an array that grows by doubling. */
   static final int EXPIRED_HOLD_BYTES = 16;
 
+  /** For each event's catalog record, beyond its id. */
+  static final int CATALOG_BYTES = 32;
+
+  /** For each hold's entry in the expiry schedule, which stays when its event is evicted. */
+  static final int SCHEDULED_HOLD_BYTES = 96;
+
   private static final int EVENT_BYTES = 2560;
   private static final int SECTION_BYTES = 512;
   private static final int CATEGORY_BYTES = 256;

@@ -48,6 +48,10 @@ final class ReservationTable {
     return records.getRecordCount() == 0;
   }
 
+  int getCount() {
+    return records.getRecordCount();
+  }
+
   long getModelledBytes() {
     return modelledBytes;
   }

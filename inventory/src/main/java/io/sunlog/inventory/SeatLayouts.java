@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** The distinct layouts of an inventory's events, with reference counts. */
+/** The distinct layouts of an inventory's resident events, with reference counts. */
 final class SeatLayouts {
   private static final class SharedLayout {
     final SeatLayout layout;
@@ -17,13 +17,13 @@ final class SeatLayouts {
 
   private final Map<SeatPlan, SharedLayout> layouts = new HashMap<>();
 
-  SeatLayout acquireLayout(SeatPlan plan) {
+  synchronized SeatLayout acquireLayout(SeatPlan plan) {
     SharedLayout shared = layouts.computeIfAbsent(plan, SharedLayout::new);
     shared.eventCount++;
     return shared.layout;
   }
 
-  void releaseLayout(SeatLayout layout) {
+  synchronized void releaseLayout(SeatLayout layout) {
     if (--Objects.requireNonNull(layouts.get(layout.getPlan())).eventCount == 0) {
       layouts.remove(layout.getPlan());
     }

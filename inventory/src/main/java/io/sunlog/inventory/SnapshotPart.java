@@ -23,7 +23,10 @@ enum SnapshotPart {
   private static final int MAX_BODY_BYTES = 8 << 20;
 
   static SnapshotPart readKind(DataInputStream input) throws IOException {
-    int ordinal = input.readUnsignedByte();
+    return getKind(input.readUnsignedByte());
+  }
+
+  static SnapshotPart getKind(int ordinal) {
     Limits.checkRange("a part's kind", ordinal, 0, VALUES.length - 1);
     return VALUES[ordinal];
   }

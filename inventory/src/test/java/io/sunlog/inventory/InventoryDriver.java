@@ -82,7 +82,7 @@ final class InventoryDriver {
 
   static StateMachine restoreSnapshot(byte[] bytes) {
     try {
-      return new InventoryFactory(tasks -> tasks.parallelStream().forEach(Runnable::run))
+      return new InventoryFactory()
           .restoreSnapshot(new DataInputStream(new ByteArrayInputStream(bytes)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -8,6 +8,7 @@ import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.statemachine.StateMachine;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,10 @@ class ReleasedCommandsTest {
             .isEqualTo(input.readNBytes(input.readInt()));
         if (index % 500 == 0) {
           byte[] snapshot = input.readNBytes(input.readInt());
-          assertThat(InventoryDriver.writeSnapshot(machine.captureSnapshot())).isEqualTo(snapshot);
+          // The present format has another version number, and appends the catalog.
+          byte[] written = InventoryDriver.writeSnapshot(machine.captureSnapshot());
+          assertThat(Arrays.copyOfRange(written, Integer.BYTES, snapshot.length))
+              .isEqualTo(Arrays.copyOfRange(snapshot, Integer.BYTES, snapshot.length));
           machine = InventoryDriver.restoreSnapshot(snapshot);
         }
       }

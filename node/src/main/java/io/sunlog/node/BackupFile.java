@@ -11,6 +11,7 @@ import io.sunlog.core.model.log.Payload.ClusterVersion;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.model.support.Versions;
+import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.BufferedInputStream;
@@ -223,7 +224,14 @@ public final class BackupFile {
       var input =
           new BufferedInputStream(
               new RangeInputStream(channel, feedOffset), BackupFormat.BUFFER_BYTES);
-      var _ = new CheckedFactory(factory).restoreSnapshot(new DataInputStream(input));
+      if (factory instanceof PagedStateMachineFactory paged) {
+        paged.verifySnapshot(new DataInputStream(input));
+        if (input.available() > 0) {
+          throw new IOException("its last " + input.available() + " bytes are not part of it");
+        }
+      } else {
+        var _ = new CheckedFactory(factory).restoreSnapshot(new DataInputStream(input));
+      }
     } catch (IOException e) {
       String cause = e instanceof EOFException ? "it is incomplete" : e.getMessage();
       throw new IOException(file + " has a state that cannot be restored: " + cause, e);

@@ -33,6 +33,7 @@ import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.node.transport.TransportOptions;
+import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.File;
 import java.io.IOException;
@@ -88,7 +89,11 @@ final class RunningNode implements SunlogNode {
             configuration.self(),
             random.longs().filter(bootId -> bootId != 0).findFirst().orElseThrow(),
             configuration.policy(),
-            configuration.limits(),
+            loader.isPaged()
+                ? configuration
+                    .limits()
+                    .withVolumeBytes(configuration.dataDirectory().toFile().getTotalSpace())
+                : configuration.limits(),
             configuration.strictRestart(),
             Versions.getSoftwareVersion());
     this.clusterId = configuration.clusterId();
@@ -334,7 +339,7 @@ final class RunningNode implements SunlogNode {
 
   private Backup captureAfterBarrier(Outcome barrier) {
     if (barrier instanceof Outcome.Answered answer) {
-      StateImage image = loop.captureStateMachine();
+      StateImage image = capturePinnedImage();
       // A proxy may have answered the barrier.
       if (image.index() >= answer.index()) {
         return new Backup(clusterId, Instant.now(), image, stateMachineName);
@@ -343,6 +348,16 @@ final class RunningNode implements SunlogNode {
       getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
     }
     throw new CompletionException(new IOException("the replica is not in sync with a leader"));
+  }
+
+  private StateImage capturePinnedImage() {
+    Runnable unpin = storage.pinSnapshotData();
+    StateImage image = loop.captureStateMachine();
+    if (image.stateMachine() instanceof PagedSnapshot) {
+      return image.withStateMachine(new PinnedSnapshot(image.stateMachine(), unpin));
+    }
+    unpin.run();
+    return image;
   }
 
   private void runProtocolThread() {

@@ -6,9 +6,11 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachineFactory;
+import io.sunlog.statemachine.StoredBytes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +105,17 @@ public final class StateMachineGuard {
       @Override
       public void readFrom(DataInputStream input) throws IOException {
         reader.readFrom(input);
+      }
+
+      @Override
+      public void readFrom(DataInputStream input, Supplier<StoredBytes> remainder)
+          throws IOException {
+        reader.readFrom(input, remainder);
+      }
+
+      @Override
+      public boolean isPaged() {
+        return reader.isPaged();
       }
 
       @Override

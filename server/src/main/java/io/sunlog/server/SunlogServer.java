@@ -58,8 +58,7 @@ public final class SunlogServer implements AutoCloseable {
         CompletableFuture.runAsync(
             SunlogServer::loadLibraries,
             Thread.ofPlatform().name("sunlog-preload").daemon()::start);
-    InventoryFactory factory =
-        new InventoryFactory(tasks -> tasks.parallelStream().forEach(Runnable::run));
+    InventoryFactory factory = new InventoryFactory();
     DeliveredPermit.movePermit(configuration);
     SunlogServer server =
         new SunlogServer(

@@ -112,7 +112,7 @@ final class ManualNode implements SunlogNode {
         0,
         ProtocolClock.readNanos(),
         Measurements.NONE,
-        new MemoryUse(0, 0, null),
+        new MemoryUse(0, 0, null, 0),
         List.of(),
         List.of(VersionReport.NONE),
         List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0, 0, null)));

@@ -1,6 +1,7 @@
 package io.sunlog.statemachine;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
@@ -72,6 +73,18 @@ public interface StateMachine {
    */
   default long getModelledBytes() {
     return 0;
+  }
+
+  /**
+   * Sets the {@link #getModelledBytes modelled size} that fits the smallest disk, or 0 if that is
+   * unknown. With it, a state machine that has a {@link Pager} should apply the {@link
+   * #setMemoryBudget memory budget} only to what it cannot evict. The call accompanies that one.
+   */
+  default void setDiskBudget(long budgetBytes) {}
+
+  /** Returns the same pager at each call, or nothing if the whole state stays in memory. */
+  default Optional<Pager> getPager() {
+    return Optional.empty();
   }
 
   /**

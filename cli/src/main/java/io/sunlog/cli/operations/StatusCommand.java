@@ -144,8 +144,13 @@ public final class StatusCommand implements Callable<Integer> {
     String used = (memory.getInventoryBytes() >> 20) + " MiB";
     return memory.getLimitingReplica().isEmpty()
         ? used + ", no budget yet"
-        : "%s of %s MiB, limited by the heap of %s"
-            .formatted(used, memory.getInventoryBudgetBytes() >> 20, memory.getLimitingReplica());
+        : "%s of %s MiB; %s MiB of %s MiB in memory, limited by the heap of %s"
+            .formatted(
+                used,
+                memory.getInventoryBudgetBytes() >> 20,
+                memory.getResidentBytes() >> 20,
+                memory.getWorkingSetBudgetBytes() >> 20,
+                memory.getLimitingReplica());
   }
 
   private static String formatLeases(ReplicaStatus status) {

@@ -5,6 +5,7 @@ import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.execution.machine.BatchExecutor;
 import io.sunlog.core.execution.machine.CallbackQueue;
+import io.sunlog.core.execution.machine.ColdQueries;
 import io.sunlog.core.execution.machine.ExecutionState;
 import io.sunlog.core.execution.machine.ExecutionTimer;
 import io.sunlog.core.execution.machine.OperatorState;
@@ -27,10 +28,12 @@ import io.sunlog.core.state.durable.FeedWriter;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.state.peer.LogTimeBounds;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +86,7 @@ public final class Applier {
     public void runTask(boolean inBackground) {
       ExecutionTimer timer = queue.getTimer();
       long startNanos = timer.readNanos();
+      executor.getState().setDefersLoads(!finishing);
       while (isInterrupted() && resultBytesSinceSuspension < MAX_RESULT_BYTES) {
         LogEntry entry = entries.get(appliedCount);
         FeedRecord record =
@@ -103,6 +107,20 @@ public final class Applier {
         queue.suspendTasks();
       } else if (!isInterrupted()) {
         queuePublication();
+      } else {
+        suspendIfUnitsAreMissing();
+      }
+    }
+
+    private void suspendIfUnitsAreMissing() {
+      List<String> units = executor.getState().takeMissingUnits();
+      Pager pager = executor.getState().getPager();
+      if (pager != null && !units.isEmpty()) {
+        if (!records.isEmpty()) {
+          queuePublication();
+        }
+        callbacks.addCallback(() -> loads.loadForEntry(pager, units));
+        queue.suspendTasks();
       }
     }
 
@@ -143,6 +161,7 @@ public final class Applier {
   private final ExecutionQueue queue;
   private final QueryScheduler queries;
   private final CommandCosts costs;
+  private final StateLoads loads;
 
   /** Only tasks of {@link #queue} may use it. */
   private final StateExecutor executor;
@@ -154,6 +173,9 @@ public final class Applier {
 
   /** Only tasks of {@link #queue} may use it. */
   private long resultBytesSinceSuspension;
+
+  /** Whether the protocol thread waits for the queued entries, which then load for themselves. */
+  private volatile boolean finishing;
 
   private AppliedState state;
   private LogPosition queuedPosition;
@@ -186,6 +208,8 @@ public final class Applier {
     ExecutionTimer timer = new ExecutionTimer(batchExecutor.getClock());
     queue = new ExecutionQueue(context, batchExecutor, callbacks, timer);
     costs = new CommandCosts(context, timer.hasClock());
+    loads = new StateLoads(context, local, queue, callbacks, this::queueLoadedQueries);
+    loads.setPager(state.getExecutionState().getPager());
     LogTimeBounds logTimes = local.peers().getLogTimes();
     queries =
         new QueryScheduler(
@@ -193,6 +217,7 @@ public final class Applier {
             queue,
             executor,
             callbacks,
+            loads::loadForQueries,
             () ->
                 logTimes.getUpperBoundMillis(
                     local.log().getLogTimeMillis(), context.getNowNanos()));
@@ -204,6 +229,10 @@ public final class Applier {
 
   public QueryScheduler getQueries() {
     return queries;
+  }
+
+  public StateLoads getLoads() {
+    return loads;
   }
 
   public CommandCosts getCosts() {
@@ -312,7 +341,8 @@ public final class Applier {
     return (queue.isSuspended()
             || deferredAction != null
             || queuedPosition.index() < getQueueLimit())
-        && !feed.isBacklogFull();
+        && !feed.isBacklogFull()
+        && !loads.isEntryWaiting();
   }
 
   /** Returns whether the committed entries that have yet to be applied are at their bound. */
@@ -347,6 +377,7 @@ public final class Applier {
 
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
+    loads.prefetchEntries(queuedPosition.index());
     costs.startRound(state.getIndex(), log.getLastIndex());
     if (!hasWork()) {
       return;
@@ -380,6 +411,7 @@ public final class Applier {
       LogPrefix prefix = installed.getPrefix();
       log.acceptSnapshot(prefix);
       state = installed;
+      loads.setPager(installed.getExecutionState().getPager());
       queuedPosition = prefix.position();
       memoryUse = state.getExecutionState().measureMemoryUse();
       setOperatorState(state.getExecutionState().getOperatorState());
@@ -402,13 +434,20 @@ public final class Applier {
     queue.pollTasks();
   }
 
+  private void queueLoadedQueries(ColdQueries loaded) {
+    queries.queueReads(loaded.queries(), Objects.requireNonNull(loaded.strategy()));
+  }
+
   private void finishQueuedWork() {
+    finishing = true;
     runUntilSuspension();
     while (queue.isSuspended()) {
+      loads.cancelEntryLoad();
       queue.resumeTasks();
       queue.awaitStartedTasks();
       queue.pollTasks();
     }
+    finishing = false;
   }
 
   private void startEntries(List<LogEntry> entries) {

@@ -1,6 +1,7 @@
 package io.sunlog.core.execution;
 
 import io.sunlog.core.execution.machine.CallbackQueue;
+import io.sunlog.core.execution.machine.ColdQueries;
 import io.sunlog.core.execution.machine.ConflictTest;
 import io.sunlog.core.execution.machine.ExecutionTimer;
 import io.sunlog.core.execution.machine.QueryTask;
@@ -9,6 +10,7 @@ import io.sunlog.core.execution.machine.StateExecutor;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.ReadStrategy;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +50,7 @@ public final class QueryScheduler {
     @Override
     public void runTask(boolean inBackground) {
       if (task == null) {
-        task = executor.createQueryTask(permit);
+        task = executor.createQueryTask(permit, loader);
       }
       interrupted = !task.runTask(inBackground, getTimer(), maxQueryNanos);
       if (!interrupted) {
@@ -76,6 +78,7 @@ public final class QueryScheduler {
   private final StateExecutor executor;
   private final CallbackQueue callbacks;
   private final LongSupplier logTimeBound;
+  private final Consumer<ColdQueries> loader;
   private final ReplicaContext.Stopwatch sinceDelay;
   private int queuedQueryCount;
 
@@ -84,7 +87,9 @@ public final class QueryScheduler {
       ExecutionQueue queue,
       StateExecutor executor,
       CallbackQueue callbacks,
+      Consumer<ColdQueries> loader,
       LongSupplier logTimeBound) {
+    this.loader = loader;
     this.context = context;
     this.queue = queue;
     this.executor = executor;

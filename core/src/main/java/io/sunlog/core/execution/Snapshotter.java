@@ -9,10 +9,12 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.statemachine.Pager;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a snapshot whenever the log has grown enough, and deletes what snapshots make needless. */
@@ -28,6 +30,9 @@ public final class Snapshotter {
 
   /** Bounds the replay of commands that are too slow for the interval in bytes to do so. */
   private static final long MAX_REPLAY_NANOS = 2000 * Timeouts.MILLISECOND;
+
+  /** Damage that cannot be repaired must not keep the disk busy with snapshots. */
+  private static final long MIN_PAGER_INTERVAL_NANOS = 200 * Timeouts.MILLISECOND;
 
   /** A snapshot, and {@link Applier#getAppliedBytes} when it was captured or installed. */
   private record Checkpoint(
@@ -53,6 +58,9 @@ public final class Snapshotter {
   private long nextSnapshotBytes;
   private long requestedIndex;
 
+  /** The snapshot from which a paged state reads. A later one from a peer need not replace it. */
+  private long pagedIndex;
+
   public Snapshotter(
       ReplicaContext context,
       LocalState local,
@@ -64,6 +72,7 @@ public final class Snapshotter {
     sinceSnapshot = context.createStopwatch();
     if (recovered != null) {
       addCheckpoint(createLoadedCheckpoint(recovered));
+      pagedIndex = recovered.position().index();
     }
     scheduleNextSnapshot();
   }
@@ -131,6 +140,7 @@ public final class Snapshotter {
         "index %d, %d bytes, %d changed"
             .formatted(snapshot.position().index(), snapshot.sizeBytes(), saved.changedBytes()));
     addCheckpoint(new Checkpoint(snapshot, capturedAppliedBytes, capturedDigest));
+    pagedIndex = Math.max(pagedIndex, snapshot.position().index());
     scheduleNextSnapshot();
 
     Checkpoint latest = checkpoints.getLast();
@@ -138,12 +148,7 @@ public final class Snapshotter {
     int oldestSlot = findCheckpoint(MAX_RETAINED_INTERVALS, MAX_RETAINED_INTERVALS * sizeBytes);
     long oldestIndex = oldestSlot < 0 ? 0 : checkpoints.get(oldestSlot).getIndex();
     checkpoints.subList(0, Math.max(0, oldestSlot)).clear();
-    context.submitDiskRequest(
-        new DiskRequest.DeleteSnapshots(
-            latest.getIndex(),
-            transferIndexes.stream()
-                .filter(index -> index >= oldestIndex)
-                .collect(Collectors.toUnmodifiableSet())));
+    deleteOldSnapshots(transferIndexes.stream().filter(index -> index >= oldestIndex));
     if (checkpoints.size() > 1) {
       long neededIndex = transferIndexes.stream().reduce(followerIndex, Math::min);
       int keptSlot = Math.max(0, findCheckpoint(1, sizeBytes / KEPT_LOG_DIVISOR));
@@ -152,13 +157,38 @@ public final class Snapshotter {
     }
   }
 
-  /** Records a snapshot that came from a peer. */
-  public void completeInstall(SnapshotDescriptor snapshot) {
+  /** Records a snapshot that came from a peer, and that may have {@code replacedState}. */
+  public void completeInstall(SnapshotDescriptor snapshot, boolean replacedState) {
+    if (replacedState) {
+      pagedIndex = snapshot.position().index();
+      if (captured != null) {
+        // It may refer to the files of the former state.
+        captured = null;
+        saving = false;
+      }
+    }
     addCheckpoint(createLoadedCheckpoint(snapshot));
     scheduleNextSnapshot();
     checkpoints.subList(0, checkpoints.size() - 1).clear();
+    deleteOldSnapshots(Stream.empty());
+  }
+
+  private void deleteOldSnapshots(Stream<Long> keptIndexes) {
+    Stream<Long> pagedIndexes =
+        applier.getLoads().getPager() == null ? Stream.empty() : Stream.of(pagedIndex);
     context.submitDiskRequest(
-        new DiskRequest.DeleteSnapshots(checkpoints.getLast().getIndex(), Set.of()));
+        new DiskRequest.DeleteSnapshots(
+            checkpoints.getLast().getIndex(),
+            Stream.concat(keptIndexes, pagedIndexes).collect(Collectors.toUnmodifiableSet())));
+  }
+
+  private boolean isNeededByPager() {
+    Pager pager = applier.getLoads().getPager();
+    return pager != null
+        && pager.needsSnapshot()
+        && applier.getAppliedIndex()
+            > (checkpoints.isEmpty() ? 0 : checkpoints.getLast().getIndex())
+        && sinceSnapshot.hasElapsed(MIN_PAGER_INTERVAL_NANOS);
   }
 
   private void compactLog(long index) {
@@ -202,6 +232,7 @@ public final class Snapshotter {
             : limits.snapshotIntervalBytes();
     return isSnapshotRequested()
         || ((applier.getAppliedBytes() >= nextSnapshotBytes + extraBytes
+                || isNeededByPager()
                 || applier.getCosts().getTotalNanos() - capturedExecutionNanos >= MAX_REPLAY_NANOS)
             && local.log().hasClientEntriesThrough(applier.getAppliedIndex()));
   }

@@ -1,5 +1,6 @@
 package io.sunlog.core.gateway;
 
+import io.sunlog.core.execution.StateLoads;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.PendingResults;
@@ -54,6 +55,9 @@ public abstract sealed class PendingBatch implements ResultSink
   public abstract PendingResults getResults();
 
   public abstract int getRequestCount();
+
+  /** Starts the loads that the requests will need. */
+  public abstract void prefetchState(StateLoads loads);
 
   abstract long getSizeBytes();
 

@@ -1,5 +1,6 @@
 package io.sunlog.core.gateway;
 
+import io.sunlog.core.execution.StateLoads;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.PendingResults;
@@ -47,5 +48,10 @@ public final class PendingCommandBatch extends PendingBatch {
   @Override
   Message createProxyMessage(long nowNanos) {
     return new Message.ProxyCommands(id, commands, maxIssueIndex, nowNanos - arrivalNanos);
+  }
+
+  @Override
+  public void prefetchState(StateLoads loads) {
+    loads.prefetchCommands(commands);
   }
 }

@@ -1,5 +1,6 @@
 package io.sunlog.core.gateway;
 
+import io.sunlog.core.execution.StateLoads;
 import io.sunlog.core.model.clock.CallerTime;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.PendingResults;
@@ -57,5 +58,10 @@ final class PendingQueryBatch extends PendingBatch {
               queries.getQuery(position), queries.getScope(queries.getScopeSlot(position))));
     }
     return new Message.ProxyQueries(id, copies);
+  }
+
+  @Override
+  public void prefetchState(StateLoads loads) {
+    loads.prefetchQueries(queries);
   }
 }

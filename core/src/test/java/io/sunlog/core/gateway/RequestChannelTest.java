@@ -107,7 +107,7 @@ class RequestChannelTest {
             new SelectedQueries(batch.queries, null), ReadStrategy.LEADER, 0, null, () -> {});
     var state = new ExecutionState(new SessionTable(Limits.DEFAULT), stateMachine);
     var _ =
-        new QueryTask(permit, state, 0, new CallbackQueue())
+        new QueryTask(permit, state, 0, new CallbackQueue(), _ -> {})
             .runTask(false, new ExecutionTimer(null), Long.MAX_VALUE);
     fixture.channel.deliverResults();
   }

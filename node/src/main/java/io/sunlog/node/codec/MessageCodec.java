@@ -129,7 +129,9 @@ public final class MessageCodec {
             Message.FeedResultRequest.class,
             Message.FeedResultChunk.class,
             Message.DigestRequest.class,
-            Message.DigestReply.class));
+            Message.DigestReply.class,
+            Message.UnitChunkRequest.class,
+            Message.UnitChunk.class));
   }
 
   /** Adds the types that have an encoding of their own. */

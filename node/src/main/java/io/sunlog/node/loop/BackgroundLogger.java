@@ -46,6 +46,7 @@ public final class BackgroundLogger implements AutoCloseable {
         event == ProtocolEvent.DISK_FLAGGED
                 || event == ProtocolEvent.COMMIT_UNREACHABLE
                 || event == ProtocolEvent.DISK_COPY_DETECTED
+                || event == ProtocolEvent.STATE_DAMAGE_FOUND
                 || event == ProtocolEvent.CONFIGURED_SETTINGS_IGNORED
                 || event == ProtocolEvent.UNRELATED_EPOCH_DETECTED
             ? Level.WARN

@@ -48,7 +48,7 @@ final class DirectoryRecovery {
       StorageOptions options, SnapshotReader reader, ExternalWatermark watermark)
       throws IOException {
     boolean identityValid = names.contains(FileKind.IDENTITY.getName()) && records.verifyIdentity();
-    SnapshotDescriptor snapshot = findNewestSnapshot();
+    SnapshotDescriptor snapshot = findNewestSnapshot(reader);
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
@@ -62,7 +62,7 @@ final class DirectoryRecovery {
     CopyDetector copyDetector =
         new CopyDetector(fileSystem, version >= CopyDetector.FIRST_FORMAT_VERSION, log.getTail());
 
-    if (snapshot != null) {
+    if (snapshot != null && !reader.isPaged()) {
       snapshots.readContent(snapshot, reader);
     }
     reader.validateEntries(log.getEntries());
@@ -103,11 +103,15 @@ final class DirectoryRecovery {
       detachedFeed.renameSegments();
       snapshots.deleteUnusedFiles();
     }
+    if (!snapshotDamaged) {
+      snapshots.endFullVerification();
+    }
     int feedVersion =
         FeedRecovery.lacksDeletedPrefix(fileSystem, feedSegments)
             ? FileKind.MIN_FORMAT_VERSION
             : version;
     if (feedVersion == FileKind.MIN_FORMAT_VERSION) {
+
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }
@@ -163,10 +167,13 @@ final class DirectoryRecovery {
     return !records.getIdentity().hasConfiguredLogId() || names.contains(BootstrapPermit.FILE_NAME);
   }
 
-  private @Nullable SnapshotDescriptor findNewestSnapshot() throws IOException {
+  private @Nullable SnapshotDescriptor findNewestSnapshot(SnapshotReader reader)
+      throws IOException {
     for (long index : FileKind.SNAPSHOT.findNumbers(names).reversed()) {
       try {
-        return snapshots.openSnapshot(index);
+        return reader.isPaged()
+            ? snapshots.openPagedSnapshot(index, reader)
+            : snapshots.openSnapshot(index);
       } catch (SnapshotDataFile.CorruptionException e) {
         findings.add(String.valueOf(e.getMessage()));
       }

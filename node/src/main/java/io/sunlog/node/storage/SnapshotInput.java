@@ -12,32 +12,36 @@ final class SnapshotInput extends InputStream {
   /** A snapshot has up to 513 files, more than the descriptors that are reserved for storage. */
   private static final int MAX_OPEN_FILES = 16;
 
+  private final SnapshotContent content;
   private final FileSystem fileSystem;
   private final SnapshotManifest manifest;
   private final long endOffset;
   private final Map<Long, FileSystem.File> openFiles = new HashMap<>();
   private final ByteBuffer buffer;
   private long offset;
-  private boolean readFailed;
 
-  SnapshotInput(
-      FileSystem fileSystem, SnapshotManifest manifest, long startOffset, long endOffset) {
-    this.fileSystem = fileSystem;
-    this.manifest = manifest;
+  /** The end of a read that has failed. It is repeated by block, as the caller may stop early. */
+  private long suspectEndOffset;
+
+  SnapshotInput(SnapshotContent content, long startOffset, long endOffset) {
+    this.content = content;
+    fileSystem = content.getFileSystem();
+    manifest = content.getManifest();
     this.offset = startOffset;
     this.endOffset = endOffset;
     buffer =
         ByteBuffer.allocate(SnapshotDataFile.getReadBufferBytes(endOffset - startOffset)).flip();
   }
 
-  /** Distinguishes an error of a file from an error of the parser that reads this stream. */
-  boolean hasReadFailed() {
-    return readFailed;
+  /** Returns the bytes that have not been consumed. */
+  SnapshotContent.Range getRemainingRange() {
+    long position = offset - buffer.remaining();
+    return new SnapshotContent.Range(content, position, endOffset - position);
   }
 
-  /** Continues at the first byte of the snapshot's content. */
-  void rewindInput() {
-    offset = 0;
+  /** Continues at {@code contentOffset}. */
+  void seekTo(long contentOffset) {
+    offset = contentOffset;
     buffer.limit(0);
   }
 
@@ -71,12 +75,25 @@ final class SnapshotInput extends InputStream {
 
   /** Returns false at the end of the range. */
   private boolean fillBuffer() throws IOException {
-    if (!buffer.hasRemaining() && offset < endOffset) {
+    while (!buffer.hasRemaining() && offset < endOffset) {
+      SnapshotManifest.Extent rest = manifest.findExtent(offset);
+      boolean oneBlock = offset < suspectEndOffset;
+      long maxLength =
+          oneBlock
+              ? SnapshotDataFile.BLOCK_CONTENT_BYTES
+                  - rest.offset() % SnapshotDataFile.BLOCK_CONTENT_BYTES
+              : SnapshotDataFile.BUFFER_BYTES;
+      long length = Math.min(maxLength, Math.min(rest.length(), endOffset - offset));
+      var extent = new SnapshotManifest.Extent(rest.fileNumber(), rest.offset(), length);
       try {
-        readExtent(manifest.findExtent(offset));
+        readExtent(extent);
       } catch (IOException e) {
-        readFailed = true;
-        throw e;
+        buffer.limit(0);
+        if (oneBlock) {
+          content.recordFailure(offset, extent, e);
+          throw e;
+        }
+        suspectEndOffset = offset + length;
       }
     }
     return buffer.hasRemaining();
@@ -93,9 +110,7 @@ final class SnapshotInput extends InputStream {
       file = fileSystem.openFile(name);
       openFiles.put(data.number(), file);
     }
-    int length =
-        (int)
-            Math.min(SnapshotDataFile.BUFFER_BYTES, Math.min(extent.length(), endOffset - offset));
+    int length = (int) extent.length();
     data.readContent(file, fileSystem.getPath(name), extent.offset(), length, buffer);
     offset += length;
   }

@@ -76,6 +76,10 @@ final class SnapshotManifest {
     return files;
   }
 
+  List<Extent> getExtents() {
+    return extents;
+  }
+
   long getContentBytes() {
     return getStartOffset(endOffsets.length);
   }

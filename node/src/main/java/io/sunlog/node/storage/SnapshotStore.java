@@ -7,6 +7,7 @@ import io.sunlog.core.model.disk.UnsupportedVersionException;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.node.storage.SnapshotDataFile.CorruptionException;
+import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Snapshot;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -14,31 +15,43 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots: manifests, and the data files that they share. A data file is durable before a
- * manifest names it, and is deleted only when no durable manifest does. Only {@link #readChunk} and
- * {@link #deleteUnusedManifests} may run concurrently with the other methods.
+ * manifest names it, and is deleted only when no durable manifest does. Only {@link #readChunk},
+ * {@link #requireFullVerification} and {@link #deleteUnusedManifests} may run concurrently with the
+ * other methods.
  */
 final class SnapshotStore implements Closeable {
   private static final String INCOMING_NAME = FileKind.SNAPSHOT_DATA.getName() + "incoming";
-  private static final long NO_FILE = -1;
+
+  /** While this empty file exists, a start verifies all of a paged state. */
+  private static final String SUSPECT_FILE = "verify-snapshot";
 
   /** The shared content that each snapshot verifies, in rotation, to rewrite a corrupt file. */
   private static final long SCRUB_BYTES = 16 << 20;
 
   private final FileSystem fileSystem;
-  private final ConcurrentNavigableMap<Long, SnapshotManifest> manifests =
+  private final ConcurrentNavigableMap<Long, SnapshotContent> snapshots =
       new ConcurrentSkipListMap<>();
+
+  /** A paged state may still read a snapshot that another with the same index has replaced. */
+  private final List<SnapshotManifest> replacedManifests = new ArrayList<>();
+
+  private final Set<Long> damagedFileNumbers = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger pinCount = new AtomicInteger();
   private final ArrayDeque<SnapshotDataFile> scrubQueue = new ArrayDeque<>();
   private StoredParts storedParts = StoredParts.createEmpty();
   private @Nullable TemporaryFile incoming;
@@ -57,6 +70,46 @@ final class SnapshotStore implements Closeable {
    * @throws CorruptionException if a file is corrupt or missing
    */
   SnapshotDescriptor openSnapshot(long index) throws IOException {
+    return openSnapshot(index, /* verifiesContent= */ true);
+  }
+
+  /**
+   * Opens the snapshot at {@code index}, and passes it to {@code reader}, which is paged. Only the
+   * files' headers and the bytes that it reads are verified.
+   *
+   * @throws CorruptionException if one of those is corrupt, or a file is missing
+   */
+  SnapshotDescriptor openPagedSnapshot(long index, SnapshotReader reader) throws IOException {
+    SnapshotDescriptor snapshot =
+        openSnapshot(index, fileSystem.listFiles().contains(SUSPECT_FILE));
+    try {
+      readContent(snapshot, reader);
+    } catch (CorruptionException e) {
+      snapshots.remove(index);
+      throw e;
+    }
+    return snapshot;
+  }
+
+  /** Makes each start verify all of a paged state, until {@link #endFullVerification}. */
+  void requireFullVerification() throws IOException {
+    TemporaryFile.publishFile(fileSystem, SUSPECT_FILE, ByteBuffer.allocate(0));
+  }
+
+  /** Call it when the newest snapshot is known to be intact. */
+  void endFullVerification() throws IOException {
+    if (fileSystem.listFiles().contains(SUSPECT_FILE)) {
+      fileSystem.deleteFile(SUSPECT_FILE);
+    }
+  }
+
+  /** Keeps every data file until the result runs. Any thread may call either. */
+  Runnable pinDataFiles() {
+    pinCount.incrementAndGet();
+    return pinCount::decrementAndGet;
+  }
+
+  private SnapshotDescriptor openSnapshot(long index, boolean verifiesContent) throws IOException {
     String name = FileKind.SNAPSHOT.getName(index);
     SnapshotManifest manifest;
     try (FileSystem.File file = fileSystem.openFile(name)) {
@@ -67,23 +120,27 @@ final class SnapshotStore implements Closeable {
           fileSystem.getPath(name) + " is corrupt: a checksum from offset 0 on does not match");
     }
     for (SnapshotDataFile data : manifest.getFiles().values()) {
-      verifyDataFile(data, 0, data.contentBytes());
+      verifyDataFile(data, 0, verifiesContent ? data.contentBytes() : 0);
     }
-    manifests.put(index, manifest);
+    snapshots.put(index, new SnapshotContent(fileSystem, manifest, damagedFileNumbers));
     return manifest.getDescriptor();
   }
 
   /** Passes the content of the available {@code snapshot} to {@code reader}. */
   void readContent(SnapshotDescriptor snapshot, SnapshotReader reader) throws IOException {
-    SnapshotManifest manifest = Objects.requireNonNull(manifests.get(snapshot.position().index()));
+    SnapshotContent content = Objects.requireNonNull(snapshots.get(snapshot.position().index()));
+    SnapshotManifest manifest = content.getManifest();
     storedParts = StoredParts.createEmpty();
-    SnapshotInput input = new SnapshotInput(fileSystem, manifest, 0, manifest.getContentBytes());
-    try (input) {
-      reader.readFrom(new DataInputStream(input));
-      input.rewindInput();
-      storedParts = StoredParts.locateParts(manifest, reader.getRestoredParts(), input);
+    try (SnapshotInput input = new SnapshotInput(content, 0, manifest.getContentBytes())) {
+      reader.readFrom(new DataInputStream(input), input::getRemainingRange);
+      storedParts = StoredParts.locateParts(content, reader.getRestoredParts(), input);
     } catch (IOException | RuntimeException e) {
-      if (input.hasReadFailed() || e instanceof UnsupportedVersionException) {
+      // An error of a file is not one of the parser.
+      IOException readFailure = content.getLastFailure();
+      if (readFailure != null) {
+        throw readFailure;
+      }
+      if (e instanceof UnsupportedVersionException) {
         throw e;
       }
       throw new IOException(
@@ -93,14 +150,18 @@ final class SnapshotStore implements Closeable {
 
   DiskEvent.SnapshotSaved saveSnapshot(LogPosition position, Snapshot content) throws IOException {
     long fileNumber = ++lastFileNumber;
+    scrubSharedFiles();
     StoredParts saved;
     try (TemporaryFile file =
         new TemporaryFile(fileSystem, FileKind.SNAPSHOT_DATA.getName(fileNumber))) {
       saved =
           storedParts.writeNextSnapshot(
-              file, fileNumber, position, content.getParts(), scrubSharedFiles());
+              file, fileNumber, position, content.getParts(), Set.copyOf(damagedFileNumbers));
     }
-    publishManifest(saved.getManifest());
+    SnapshotContent stored = publishManifest(saved.getManifest());
+    if (content instanceof PagedSnapshot paged) {
+      paged.markSaved(stored.getRange());
+    }
     // A state that was captured before an install has been replaced, and so have its parts.
     if (position.index() >= storedParts.getManifest().getPosition().index()) {
       storedParts = saved;
@@ -112,17 +173,18 @@ final class SnapshotStore implements Closeable {
   /** Returns a range of the one data file that the snapshot's content would make. */
   byte[] readChunk(DiskRequest.ReadSnapshotChunk request) throws IOException {
     long index = request.snapshot().position().index();
-    SnapshotManifest manifest = manifests.get(index);
-    if (manifest == null || !manifest.getDescriptor().equals(request.snapshot())) {
+    SnapshotContent content = snapshots.get(index);
+    if (content == null || !content.getManifest().getDescriptor().equals(request.snapshot())) {
       return new byte[0];
     }
     try {
-      return encodeChunk(manifest, request.offset(), request.maxBytes());
-    } catch (NoSuchFileException e) {
-      if (manifest.equals(manifests.get(index))) {
-        throw e;
+      return encodeChunk(content, request.offset(), request.maxBytes());
+    } catch (IOException e) {
+      if (content.isPaged()
+          || (e instanceof NoSuchFileException && !content.equals(snapshots.get(index)))) {
+        return new byte[0]; // The damage is being repaired, or the snapshot has been deleted.
       }
-      return new byte[0]; // The snapshot has been deleted meanwhile.
+      throw e;
     }
   }
 
@@ -150,15 +212,17 @@ final class SnapshotStore implements Closeable {
         return false;
       }
       file.publishAs(data.getName());
-      publishManifest(SnapshotManifest.createForFile(data));
+      var _ = publishManifest(SnapshotManifest.createForFile(data));
     }
+    endFullVerification();
     readContent(expected, reader);
     return true;
   }
 
   void deleteSnapshots(long beforeIndex, Set<Long> keptIndexes) throws IOException {
-    manifests.headMap(beforeIndex).keySet().retainAll(keptIndexes);
-    if (!manifests.containsKey(storedParts.getManifest().getPosition().index())) {
+    snapshots.headMap(beforeIndex).keySet().retainAll(keptIndexes);
+    replacedManifests.removeIf(manifest -> !snapshots.containsKey(manifest.getPosition().index()));
+    if (!snapshots.containsKey(storedParts.getManifest().getPosition().index())) {
       storedParts = StoredParts.createEmpty();
     }
     deleteUnusedFiles();
@@ -169,7 +233,14 @@ final class SnapshotStore implements Closeable {
     List<String> names = fileSystem.listFiles();
     deleteUnusedManifests(names);
     Set<Long> usedNumbers = new HashSet<>(storedParts.getManifest().getFiles().keySet());
-    manifests.values().forEach(manifest -> usedNumbers.addAll(manifest.getFiles().keySet()));
+    snapshots
+        .values()
+        .forEach(content -> usedNumbers.addAll(content.getManifest().getFiles().keySet()));
+    replacedManifests.forEach(manifest -> usedNumbers.addAll(manifest.getFiles().keySet()));
+    damagedFileNumbers.retainAll(usedNumbers);
+    if (pinCount.get() > 0) {
+      return;
+    }
     List<Long> unusedNumbers = FileKind.SNAPSHOT_DATA.findNumbers(names);
     unusedNumbers.removeAll(usedNumbers);
     if (!unusedNumbers.isEmpty()) {
@@ -183,7 +254,7 @@ final class SnapshotStore implements Closeable {
   /** Deletes the manifests among {@code names} that are damaged or no longer available. */
   synchronized void deleteUnusedManifests(List<String> names) throws IOException {
     for (long index : FileKind.SNAPSHOT.findNumbers(names)) {
-      if (!manifests.containsKey(index)) {
+      if (!snapshots.containsKey(index)) {
         fileSystem.deleteFile(FileKind.SNAPSHOT.getName(index));
       }
     }
@@ -196,14 +267,20 @@ final class SnapshotStore implements Closeable {
     }
   }
 
-  private synchronized void publishManifest(SnapshotManifest manifest) throws IOException {
+  private synchronized SnapshotContent publishManifest(SnapshotManifest manifest)
+      throws IOException {
     TemporaryFile.publishFile(fileSystem, manifest.getName(), manifest.encodeFile());
-    manifests.put(manifest.getPosition().index(), manifest);
+    SnapshotContent content = new SnapshotContent(fileSystem, manifest, damagedFileNumbers);
+    SnapshotContent replaced = snapshots.put(manifest.getPosition().index(), content);
+    if (replaced != null && replaced.isPaged()) {
+      replacedManifests.add(replaced.getManifest());
+    }
+    return content;
   }
 
-  private byte[] encodeChunk(SnapshotManifest manifest, long offset, int maxBytes)
+  private static byte[] encodeChunk(SnapshotContent source, long offset, int maxBytes)
       throws IOException {
-    SnapshotDataFile transferred = manifest.getTransferFile();
+    SnapshotDataFile transferred = source.getManifest().getTransferFile();
     int length = Math.clamp(transferred.getSizeBytes() - offset, 0, maxBytes);
     if (length == 0) {
       return new byte[0];
@@ -214,7 +291,7 @@ final class SnapshotStore implements Closeable {
     long from = firstBlock * SnapshotDataFile.BLOCK_CONTENT_BYTES;
     long to = Math.min(endBlock * SnapshotDataFile.BLOCK_CONTENT_BYTES, transferred.contentBytes());
     byte[] content = new byte[(int) (to - from)];
-    try (SnapshotInput input = new SnapshotInput(fileSystem, manifest, from, to)) {
+    try (SnapshotInput input = new SnapshotInput(source, from, to)) {
       new DataInputStream(input).readFully(content);
     }
     ByteBuffer encoded =
@@ -251,8 +328,8 @@ final class SnapshotStore implements Closeable {
     }
   }
 
-  /** Verifies the next range of the stored parts, and returns its file's number if corrupt. */
-  private long scrubSharedFiles() throws IOException {
+  /** Verifies the next range of the stored parts, and records its damage. */
+  private void scrubSharedFiles() throws IOException {
     Collection<SnapshotDataFile> files = storedParts.getManifest().getFiles().values();
     if (!files.contains(scrubQueue.peekFirst())) {
       scrubOffset = 0;
@@ -263,7 +340,7 @@ final class SnapshotStore implements Closeable {
     }
     SnapshotDataFile data = scrubQueue.pollFirst();
     if (data == null) {
-      return NO_FILE;
+      return;
     }
     long from = scrubOffset;
     long to = Math.min(from + SCRUB_BYTES, data.contentBytes());
@@ -273,9 +350,14 @@ final class SnapshotStore implements Closeable {
     }
     try {
       verifyDataFile(data, from, to);
-      return NO_FILE;
-    } catch (CorruptionException _) {
-      return data.number();
+    } catch (IOException e) {
+      SnapshotContent content = snapshots.get(storedParts.getManifest().getPosition().index());
+      if (content != null && content.isPaged()) {
+        content.locateDamage(new SnapshotManifest.Extent(data.number(), from, to - from));
+      } else if (!(e instanceof CorruptionException)) {
+        throw e;
+      }
+      damagedFileNumbers.add(data.number());
     }
   }
 }

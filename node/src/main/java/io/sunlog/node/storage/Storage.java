@@ -229,6 +229,11 @@ public final class Storage implements Closeable {
     feed.setPeerPinnedIndex(fromIndex);
   }
 
+  /** Keeps the files of a paged state's captures until the result runs. Any thread may call it. */
+  public Runnable pinSnapshotData() {
+    return snapshots.pinDataFiles();
+  }
+
   /** Returns the change feed's size and age. Any thread may call it. */
   public FeedUsage getFeedUsage() {
     return feed.getUsage();
@@ -269,6 +274,10 @@ public final class Storage implements Closeable {
             events.accept(new DiskEvent.EntriesRead(read, logReader.readEntries(read)));
         case DiskRequest.ReadSnapshotChunk read ->
             events.accept(new DiskEvent.ChunkRead(read, snapshots.readChunk(read)));
+        case DiskRequest.LoadUnits load -> events.accept(UnitRequests.loadUnits(load));
+        case DiskRequest.ReadUnitChunk read -> events.accept(UnitRequests.readChunk(read));
+        case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
+        case DiskRequest.RejectSnapshot reject -> UnitRequests.rejectSnapshot(reject, snapshots);
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
         case DiskRequest.WriteSnapshotChunk(long offset, byte[] data) -> {
           snapshots.writeChunk(offset, data);

@@ -1,6 +1,7 @@
 package io.sunlog.node.storage;
 
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.node.storage.SnapshotContent.Range;
 import io.sunlog.node.storage.SnapshotManifest.Extent;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataOutputStream;
@@ -9,17 +10,13 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 
 /** Where the parts of one snapshot are on disk, so that the next one can refer to them. */
 final class StoredParts {
-  /** A data file that holds less than one part in this many of the shared bytes is merged. */
-  private static final int MAX_SHARED_FILE_COUNT = 512;
-
   private final SnapshotManifest manifest;
   private final IdentityHashMap<Snapshot, Extent> extentsByPart;
   private final long changedBytes;
@@ -41,13 +38,21 @@ final class StoredParts {
    * stored only if they write the content of {@code input}. A checksum could not tell: parts that
    * end in their own CRC have the same one in any order.
    */
-  static StoredParts locateParts(SnapshotManifest manifest, List<Snapshot> parts, InputStream input)
+  static StoredParts locateParts(SnapshotContent content, List<Snapshot> parts, SnapshotInput input)
       throws IOException {
+    SnapshotManifest manifest = content.getManifest();
     IdentityHashMap<Snapshot, Extent> extents = new IdentityHashMap<>(parts.size());
     ComparingOutput counter = new ComparingOutput(input);
     DataOutputStream output = new DataOutputStream(counter);
+    input.seekTo(0);
     for (Snapshot part : parts) {
       long offset = counter.byteCount;
+      if (part instanceof Range range) {
+        // A range knows its own location, and need not be read.
+        counter.byteCount += range.length();
+        input.seekTo(counter.byteCount);
+        continue;
+      }
       part.writeTo(output);
       long length = counter.byteCount - offset;
       if (length > 0 && counter.byteCount <= manifest.getContentBytes()) {
@@ -72,62 +77,73 @@ final class StoredParts {
 
   /**
    * Publishes the data file {@code fileNumber} of the next snapshot. It gets the new {@code parts},
-   * and those in a file that is mostly obsolete, very small, or {@code corruptFileNumber}.
+   * and those that the {@link SnapshotPlan} moves.
    */
   StoredParts writeNextSnapshot(
       TemporaryFile file,
       long fileNumber,
       LogPosition position,
       List<Snapshot> parts,
-      long corruptFileNumber)
+      Set<Long> damagedFileNumbers)
       throws IOException {
-    Map<Long, SnapshotDataFile> files = selectSharedFiles(parts);
-    files.remove(corruptFileNumber);
+    SnapshotPlan plan = new SnapshotPlan(parts, extentsByPart, manifest, damagedFileNumbers);
     SnapshotDataFile.Output data =
         new SnapshotDataFile.Output(
             file, fileNumber, position, Long.reverse(position.index()) ^ (fileNumber << 24));
     DataOutputStream output = new DataOutputStream(data);
-    IdentityHashMap<Snapshot, Extent> nextExtents = new IdentityHashMap<>(parts.size());
-    List<Extent> ranges = new ArrayList<>(parts.size());
+    IdentityHashMap<Snapshot, Extent> nextExtents = new IdentityHashMap<>(extentsByPart.size());
+    List<Extent> ranges = new ArrayList<>(plan.getPieces().size());
     long newBytes = 0;
-    for (Snapshot part : parts) {
-      Extent extent = extentsByPart.get(part);
-      if (extent == null || !files.containsKey(extent.fileNumber())) {
+    long copyBudgetBytes = plan.getCopyBudgetBytes();
+    for (SnapshotPlan.Piece piece : plan.getPieces()) {
+      Extent extent = piece.extent;
+      if (piece.part instanceof Range range && extent != null) {
+        long copiedBytes = piece.moved ? Math.min(range.length(), copyBudgetBytes) : 0;
+        copyBudgetBytes -= copiedBytes;
+        copyRange(range.sliceRange(0, copiedBytes), extent, data, fileNumber, ranges);
+        ranges.add(
+            new Extent(
+                extent.fileNumber(), extent.offset() + copiedBytes, extent.length() - copiedBytes));
+        continue;
+      }
+      if (extent == null || piece.moved) {
         long offset = data.getContentBytes();
-        part.writeTo(output);
+        piece.part.writeTo(output);
         long length = data.getContentBytes() - offset;
         newBytes += extent == null ? length : 0;
         extent = new Extent(fileNumber, offset, length);
       }
       if (extent.length() > 0) {
-        nextExtents.put(part, extent);
+        nextExtents.put(piece.part, extent);
         ranges.add(extent);
       }
     }
-    files.put(fileNumber, data.publishFile());
-    return new StoredParts(new SnapshotManifest(position, ranges, files), nextExtents, newBytes);
+    plan.getFiles().put(fileNumber, data.publishFile());
+    return new StoredParts(
+        new SnapshotManifest(position, ranges, plan.getFiles()), nextExtents, newBytes);
   }
 
-  /** The selected files are at least half in use, which bounds the disk at twice the content. */
-  private Map<Long, SnapshotDataFile> selectSharedFiles(List<Snapshot> parts) {
-    Map<Long, Long> usedBytesByFile = new HashMap<>();
-    long sharedBytes = 0;
-    for (Snapshot part : parts) {
-      Extent extent = extentsByPart.get(part);
-      if (extent != null) {
-        usedBytesByFile.merge(extent.fileNumber(), extent.length(), Long::sum);
-        sharedBytes += extent.length();
+  /**
+   * Copies {@code range}, which starts at {@code source}, and adds its new locations to {@code
+   * extents}. Unreadable bytes stay where they are, until a repair replaces them.
+   */
+  private static void copyRange(
+      Range range,
+      Extent source,
+      SnapshotDataFile.Output data,
+      long fileNumber,
+      List<Extent> extents)
+      throws IOException {
+    for (long offset = 0; offset < range.length(); offset += SnapshotDataFile.BUFFER_BYTES) {
+      int length = (int) Math.min(SnapshotDataFile.BUFFER_BYTES, range.length() - offset);
+      byte[] bytes = range.content().readIfIntact(range.offset() + offset, length);
+      if (bytes == null) {
+        extents.add(new Extent(source.fileNumber(), source.offset() + offset, length));
+      } else {
+        extents.add(new Extent(fileNumber, data.getContentBytes(), length));
+        data.write(bytes);
       }
     }
-    Map<Long, SnapshotDataFile> selected = new HashMap<>();
-    for (Map.Entry<Long, Long> used : usedBytesByFile.entrySet()) {
-      SnapshotDataFile file = Objects.requireNonNull(manifest.getFiles().get(used.getKey()));
-      if (2 * used.getValue() >= file.contentBytes()
-          && MAX_SHARED_FILE_COUNT * used.getValue() >= sharedBytes) {
-        selected.put(file.number(), file);
-      }
-    }
-    return selected;
   }
 
   /** Counts the written bytes, and compares them with those of a stream. */

@@ -85,6 +85,7 @@ public final class MessageGenerator {
             random.nextLong(),
             nextCount(),
             nextCount(),
+            nextCount(),
             new VersionReport("1." + nextReplica(), 1, 2, 3, nextVersion(), nextVersion()),
             new DiskReport(
                 nextMark(),
@@ -233,6 +234,9 @@ public final class MessageGenerator {
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean()),
+        new Message.UnitChunkRequest(
+            "unit-" + nextSmallCount(), nextCount(), random.nextLong(), nextCount()),
+        new Message.UnitChunk(random.nextLong(), nextCount(), nextCount(), nextBytes()),
         new Message.FeedPin(1L + nextSmallCount()),
         new Message.TermEndsRequest(nextSmallCount()),
         new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))),
@@ -450,6 +454,7 @@ public final class MessageGenerator {
           new Payload.ActivateGrant(nextCount()),
           new Payload.Retention(1L + nextSmallCount()),
           new Payload.MemoryBudget(0, nextCount(), nextCount()),
+          new Payload.MemoryBudget(0, nextCount(), nextCount(), nextCount()),
           nextVersion(),
           new Payload.RevokeGrant(nextCount())
         });

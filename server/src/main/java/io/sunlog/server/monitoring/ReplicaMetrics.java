@@ -154,13 +154,16 @@ final class ReplicaMetrics {
     var used =
         metrics.createGauge("memory_used_bytes", "The modelled size of the replicated state.");
     used.addSeries(status.memory().stateBytes(), "state", "inventory");
+    used.addSeries(status.memory().residentBytes(), "state", "resident");
     used.addSeries(status.memory().sessionBytes(), "state", "sessions");
     Payload.MemoryBudget budget = status.memory().budget();
     if (budget != null) {
       var limits =
           metrics.createGauge(
-              "memory_budget_bytes", "The limit on the modelled size, from the smallest heap.");
-      limits.addSeries(budget.stateBytes(), "state", "inventory");
+              "memory_budget_bytes",
+              "The limit on the modelled size, from the smallest heap and disk.");
+      limits.addSeries(budget.getTotalStateBytes(), "state", "inventory");
+      limits.addSeries(budget.stateBytes(), "state", "resident");
       limits.addSeries(budget.sessionBytes(), "state", "sessions");
     }
   }

@@ -187,12 +187,14 @@ public final class StatusTranslator {
     MemoryStatus.Builder memory =
         MemoryStatus.newBuilder()
             .setInventoryBytes(use.stateBytes())
+            .setResidentBytes(use.residentBytes())
             .setSessionBytes(use.sessionBytes());
     Payload.MemoryBudget budget = use.budget();
     return budget == null
         ? memory
         : memory
-            .setInventoryBudgetBytes(budget.stateBytes())
+            .setInventoryBudgetBytes(budget.getTotalStateBytes())
+            .setWorkingSetBudgetBytes(budget.stateBytes())
             .setSessionBudgetBytes(budget.sessionBytes())
             .setLimitingReplica(formatReplica(budget.replica()));
   }

@@ -179,6 +179,7 @@ public final class FeedTranslator {
           entry.setMemoryBudget(
               MemoryBudgetEntry.newBuilder()
                   .setInventoryBytes(budget.stateBytes())
+                  .setInventoryDiskBytes(budget.diskBytes())
                   .setSessionBytes(budget.sessionBytes())
                   .setLimitingReplica(membership.getId(budget.replica())));
       case Payload.ClusterVersion version ->

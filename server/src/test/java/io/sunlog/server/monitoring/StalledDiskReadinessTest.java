@@ -74,7 +74,7 @@ class StalledDiskReadinessTest {
         0,
         0,
         Measurements.NONE,
-        new MemoryUse(0, 0, null),
+        new MemoryUse(0, 0, null, 0),
         List.of(),
         List.of(),
         IntStream.range(0, 9)

@@ -69,6 +69,17 @@ final class RandomClusters {
         heapChoices.drawBoolean(0.2)
             ? _ -> heapChoices.drawInteger(39_000, 44_000)
             : _ -> 4L << 30);
+    RandomChoices pagingChoices = heapChoices.split();
+    if (pagingChoices.drawBoolean(0.7)) {
+      builder.setEvictionProbability(pagingChoices.drawInteger(1, 30) / 100.0);
+    }
+    if (pagingChoices.drawBoolean(0.5)) {
+      // The small volumes give the same budget as the small heaps.
+      builder.setVolumeSizes(
+          pagingChoices.drawBoolean(0.2)
+              ? _ -> pagingChoices.drawInteger(29_000, 33_000)
+              : _ -> 1L << 40);
+    }
     if (choices.drawBoolean(0.1)) {
       long commandNanos = choices.drawDuration(1, 5).toNanos();
       builder.setCommandNanos(_ -> commandNanos);

@@ -26,6 +26,8 @@ public final class ClusterBuilder {
   Limits limits = Limits.DEFAULT;
   boolean strictRestart;
   IntToLongFunction heapSizes = _ -> Limits.UNKNOWN_HEAP;
+  IntToLongFunction volumeSizes = _ -> 0;
+  double evictionProbability;
   IntFunction<StateMachineFactory> stateMachines = _ -> new InventoryFactory();
   Function<Membership, Controller> controllerFactory = AdaptiveController::new;
   long tickNanos = 10 * Timeouts.MILLISECOND;
@@ -85,6 +87,18 @@ public final class ClusterBuilder {
    */
   public ClusterBuilder setHeapSizes(IntToLongFunction heapSizes) {
     this.heapSizes = heapSizes;
+    return this;
+  }
+
+  /** As {@link #setHeapSizes}, for the data volume. By default there is no disk budget. */
+  public ClusterBuilder setVolumeSizes(IntToLongFunction volumeSizes) {
+    this.volumeSizes = volumeSizes;
+    return this;
+  }
+
+  /** Sets the probability that a replica evicts its whole paged state at a tick. */
+  public ClusterBuilder setEvictionProbability(double evictionProbability) {
+    this.evictionProbability = evictionProbability;
     return this;
   }
 

@@ -11,10 +11,12 @@ import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.memory.HeapShares;
 import io.sunlog.core.model.message.LinkEvent;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.StaleReads;
 import io.sunlog.core.state.ReplicaStatus;
@@ -24,15 +26,19 @@ import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.node.loop.DirectChannel;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.Storage;
+import io.sunlog.simulator.invariant.DiskMonitor;
 import io.sunlog.simulator.invariant.ProcessMonitor;
 import io.sunlog.simulator.invariant.RareState;
+import io.sunlog.statemachine.Pager;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One start of a replica: the event loop and the disk threads around the production code. */
 final class ReplicaProcess implements Effects {
@@ -55,12 +61,16 @@ final class ReplicaProcess implements Effects {
 
   private final int self;
   private final long bootId;
+  private final long residentLimitBytes;
   private final ClockReading clockOrigin;
   private final Map<DiskRequest.Queue, DiskQueue> diskQueues =
       new EnumMap<>(DiskRequest.Queue.class);
 
   /** The actions that became due during a pause, or that wait for a hung disk. */
   private final List<Runnable> blockedActions = new ArrayList<>();
+
+  /** Has a seed of its own, so that a run without evictions draws the same numbers. */
+  private final SplittableRandom evictionRandom;
 
   private Storage storage;
   private Replica replica;
@@ -76,13 +86,16 @@ final class ReplicaProcess implements Effects {
       SimulatedReplica host,
       SimulatedNetwork network,
       Storage storage,
-      StateLoader loader) {
+      StateLoader loader,
+      Limits limits) {
+    residentLimitBytes = HeapShares.computeResidentLimit(limits.heapBytes());
     this.environment = environment;
     this.host = host;
     this.network = network;
     this.storage = storage;
     self = host.getIndex();
     bootId = environment.random.nextLong() | 1;
+    evictionRandom = new SplittableRandom(bootId);
     long originNanos = environment.random.nextLong();
     // By default the wall clocks of two starts differ by up to two years.
     clockOrigin =
@@ -91,6 +104,14 @@ final class ReplicaProcess implements Effects {
             Long.reverse(originNanos),
             (1L << 41) + (environment.options.synchronizesWallClocks ? 0 : originNanos >> 28));
     RecoveredState recovered = storage.getRecoveredState();
+    String damage = recovered.damage();
+    if (damage != null
+        && damage.contains("snapshot-data-")
+        && host.isDiskIntact()
+        && host.getFileSystem().namesCorruptedFile(damage)) {
+      // An earlier start need not have read the corrupted part of a paged state.
+      host.getDiskMonitor().observeAlteration(DiskMonitor.Alteration.CORRUPTION);
+    }
     monitor = new ProcessMonitor(environment.logs, host.getDiskMonitor(), self, bootId, recovered);
     ClusterBuilder options = environment.options;
     replica =
@@ -100,7 +121,7 @@ final class ReplicaProcess implements Effects {
                 self,
                 bootId,
                 host.getConfiguredPolicy(),
-                options.limits.withHeapBytes(options.heapSizes.applyAsLong(self)),
+                limits,
                 options.strictRestart,
                 ""),
             recovered,
@@ -131,6 +152,20 @@ final class ReplicaProcess implements Effects {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  @Nullable Pager getPager() {
+    return replica.getPager();
+  }
+
+  /** No command is running between two actions, so any action may evict. */
+  void evictState() {
+    Pager pager = replica.getPager();
+    if (pager != null) {
+      pager.setResidentLimit(0);
+      pager.evictUnits();
+      pager.setResidentLimit(residentLimitBytes);
+    }
   }
 
   void startDrain() {
@@ -361,6 +396,9 @@ final class ReplicaProcess implements Effects {
   private void runTick() {
     if (environment.staleReadsEnabled) {
       replica.getStaleReads().enableBarriers();
+    }
+    if (evictionRandom.nextDouble() < environment.options.evictionProbability) {
+      evictState();
     }
     storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedFeedIndex));
     storage.setFeedDemands(replica.getFeedDemands());

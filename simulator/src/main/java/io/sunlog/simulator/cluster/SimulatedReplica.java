@@ -3,6 +3,7 @@ package io.sunlog.simulator.cluster;
 import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
@@ -100,6 +101,16 @@ public final class SimulatedReplica {
     return getRunningProcess().getStatus();
   }
 
+  /** Returns the running process's resident state, including loads since the last entry. */
+  public long getResidentBytes() {
+    return Objects.requireNonNull(getRunningProcess().getPager()).getResidentBytes();
+  }
+
+  /** Evicts every event from the memory of the running process. */
+  public void evictState() {
+    getRunningProcess().evictState();
+  }
+
   public FeedCoverage getFeedCoverage() {
     return getRunningProcess().getFeedCoverage();
   }
@@ -149,13 +160,18 @@ public final class SimulatedReplica {
     }
     traceFault("start");
     ClusterBuilder options = environment.options;
+    Limits limits =
+        options
+            .limits
+            .withHeapBytes(options.heapSizes.applyAsLong(index))
+            .withVolumeBytes(options.volumeSizes.applyAsLong(index));
     StateMachineFactory factory = options.stateMachines.apply(index);
     StateLoader loader =
         new StateLoader(
             options.commandNanos == null
                 ? factory
                 : executionClock.wrapFactory(factory, options.commandNanos, options.queryNanos),
-            options.limits);
+            limits);
     try {
       Storage storage =
           Storage.open(
@@ -175,7 +191,7 @@ public final class SimulatedReplica {
             new FeedRetention(options.feedRetentionBytes.applyAsLong(index), 1, Duration.ofDays(1));
         storage.setFeedSizeLimit(new FeedSizeLimit(retention, () -> 1L << 40, () -> 0));
       }
-      process = new ReplicaProcess(environment, this, network, storage, loader);
+      process = new ReplicaProcess(environment, this, network, storage, loader, limits);
     } catch (IOException | RuntimeException failure) {
       handleFailure(failure);
     }

@@ -94,6 +94,7 @@ public final class ReadMonitor {
       idOffset = appliedIndex - recovery.lastKeptIndex();
     } else if (record.entry().decodePayload() instanceof Payload.MemoryBudget budget) {
       reference.setMemoryBudget(budget.stateBytes());
+      reference.setDiskBudget(budget.diskBytes());
     } else if (record.entry().decodePayload() instanceof Payload.ClusterVersion version) {
       reference.enableVersion(version.stateMachine());
     }

@@ -2,11 +2,13 @@ package io.sunlog.core.execution;
 
 import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.inventory.Command;
@@ -20,17 +22,18 @@ import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.statemachine.StateMachine;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
  * Writes the snapshot of a large inventory, for measurements that cannot wait for the API to sell
- * it. docs/inventory.md has the command. The package gives access to the applied state.
+ * it. docs/inventory-cost.md has the command.
  */
 public final class StateGenerator {
   private static final int SECTION_SEATS = 1000;
@@ -41,6 +44,13 @@ public final class StateGenerator {
   /** Holds, rejections and other events' writes come between the orders of one event. */
   private static final int MAX_INDEX_GAP = 100;
 
+  /** The modelled growth between two snapshots, which bounds the heap. */
+  private static final long SNAPSHOT_INTERVAL_BYTES = 256L << 20;
+
+  private final Storage storage;
+  private final int replicaCount;
+  private final long term;
+  private final int referenceLength;
   private final StateMachine inventory = new InventoryFactory().createEmpty();
   private final SplittableRandom random = new SplittableRandom(1);
   private long index = 1_000_000;
@@ -49,35 +59,50 @@ public final class StateGenerator {
   private int eventCount;
   private byte[] lastResult = {};
 
-  private StateGenerator() {}
+  private StateGenerator(Storage storage, int replicaCount, long term, int referenceLength) {
+    this.storage = storage;
+    this.replicaCount = replicaCount;
+    this.term = term;
+    this.referenceLength = referenceLength;
+    inventory.enableVersion(inventory.getVersion());
+    inventory.getPager().orElseThrow().setResidentLimit(1);
+  }
 
   public static void main(String[] arguments) throws IOException {
-    if (arguments.length != 5) {
+    if (arguments.length != 6) {
       throw new IllegalArgumentException(
-          "expected the arguments OUTPUT_DIRECTORY SEATS SESSIONS REPLICAS TERM, not "
+          "expected the arguments OUTPUT_DIRECTORY SEATS SESSIONS REPLICAS TERM REFERENCE_LENGTH,"
+              + " not "
               + List.of(arguments));
     }
-    StateGenerator generator = new StateGenerator();
-    long emptyHeapBytes = measureHeapBytes();
-    generator.sellEvents(Long.parseLong(arguments[1]));
-    long inventoryBytes = measureHeapBytes() - emptyHeapBytes;
-    SessionTable sessions = generator.createSessions(Integer.parseInt(arguments[2]));
-    System.out.printf(
-        "%,d events, %,d seats, %,d orders; heap: inventory %,d bytes, sessions %,d bytes%n",
-        generator.eventCount,
-        generator.seatCount,
-        generator.orderCount,
-        inventoryBytes,
-        measureHeapBytes() - emptyHeapBytes - inventoryBytes);
-    generator.saveSnapshot(
-        Path.of(arguments[0]),
-        sessions,
-        Integer.parseInt(arguments[3]),
-        Long.parseLong(arguments[4]));
+    try (Storage storage =
+        Storage.open(
+            LocalFileSystem.open(Path.of(arguments[0])),
+            new StorageIdentity("generated", "generated"),
+            StorageOptions.DEFAULT,
+            _ -> {})) {
+      StateGenerator generator =
+          new StateGenerator(
+              storage,
+              Integer.parseInt(arguments[3]),
+              Long.parseLong(arguments[4]),
+              Integer.parseInt(arguments[5]));
+      generator.sellEvents(Long.parseLong(arguments[1]));
+      SnapshotDescriptor snapshot =
+          generator.saveSnapshot(generator.createSessions(Integer.parseInt(arguments[2])));
+      System.out.printf(
+          "%,d events, %,d seats, %,d orders; %,d bytes modelled, %,d stored%n",
+          generator.eventCount,
+          generator.seatCount,
+          generator.orderCount,
+          generator.inventory.getModelledBytes(),
+          snapshot.sizeBytes());
+    }
   }
 
   /** Half of the seats are in large events, and half in small ones. */
-  private void sellEvents(long minSeatCount) {
+  private void sellEvents(long minSeatCount) throws IOException {
+    long savedBytes = 0;
     while (seatCount < minSeatCount) {
       boolean large = eventCount % (1 + LARGE_EVENT_SECTIONS / SMALL_EVENT_SECTIONS) == 0;
       List<Section> sections =
@@ -87,6 +112,10 @@ public final class StateGenerator {
       String eventId = "past-" + eventCount++;
       applyCommand(new Command.CreateEvent(eventId, sections, 0, true));
       sections.forEach(section -> sellSection(eventId, section));
+      if (inventory.getModelledBytes() - savedBytes >= SNAPSHOT_INTERVAL_BYTES) {
+        savedBytes = inventory.getModelledBytes();
+        var _ = saveSnapshot(new SessionTable(Limits.DEFAULT));
+      }
     }
   }
 
@@ -100,7 +129,8 @@ public final class StateGenerator {
               eventId,
               "buyer-" + random.nextInt(100_000_000, 1_000_000_000),
               new SeatSelection.BestAvailable(count, section.name(), true),
-              "pay-" + HexFormat.of().toHexDigits(random.nextLong())));
+              ("pay-" + HexFormat.of().toHexDigits(random.nextLong()))
+                  .substring(0, referenceLength)));
     }
   }
 
@@ -120,8 +150,7 @@ public final class StateGenerator {
     return sessions;
   }
 
-  private void saveSnapshot(Path directory, SessionTable sessions, int replicaCount, long term)
-      throws IOException {
+  private SnapshotDescriptor saveSnapshot(SessionTable sessions) throws IOException {
     int majority = replicaCount / 2 + 1;
     LogPrefix prefix =
         new LogPrefix(
@@ -132,18 +161,11 @@ public final class StateGenerator {
     DiskRequest request =
         new DiskRequest.SaveSnapshot(
             prefix.position(), new AppliedState(prefix, sessions, inventory).captureSnapshot());
-    try (Storage storage =
-        Storage.open(
-            LocalFileSystem.open(directory),
-            new StorageIdentity("generated", "generated"),
-            StorageOptions.DEFAULT,
-            _ -> {})) {
-      storage.execute(request.getQueue(), List.of(request), System.out::println);
-    }
-  }
-
-  private static long measureHeapBytes() {
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    List<DiskEvent> events = new ArrayList<>();
+    storage.execute(
+        request.getQueue(),
+        List.of(request, new DiskRequest.DeleteSnapshots(index, Set.of())),
+        events::add);
+    return ((DiskEvent.SnapshotSaved) events.getFirst()).snapshot();
   }
 }

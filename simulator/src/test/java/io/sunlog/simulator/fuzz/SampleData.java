@@ -74,6 +74,7 @@ public final class SampleData {
             new Payload.ActivateGrant(9),
             new Payload.Retention(2),
             new Payload.MemoryBudget(1, 1 << 20, 1 << 16),
+            new Payload.MemoryBudget(1, 1 << 20, 1 << 16, 1 << 30),
             new Payload.RevokeGrant(9));
     return IntStream.range(0, payloads.size())
         .mapToObj(i -> LogEntry.create(i + 1, 1, i, payloads.get(i)))
@@ -98,6 +99,7 @@ public final class SampleData {
             2,
             3,
             4,
+            5,
             VersionReport.NONE,
             new DiskReport(
                 new DurableWatermark(grant, 1, 9, 3),

@@ -66,8 +66,12 @@ final class InventoryComparison {
   private int version = StateMachine.INITIAL_VERSION;
 
   void enableLatestVersion() {
-    version = InventoryModel.LATEST_VERSION;
-    assertThat(inventory.getVersion()).isEqualTo(version);
+    assertThat(inventory.getVersion()).isEqualTo(InventoryModel.LATEST_VERSION);
+    enableVersion(InventoryModel.LATEST_VERSION);
+  }
+
+  void enableVersion(int newVersion) {
+    version = newVersion;
     inventory.enableVersion(version);
     model.setVersion(version);
     feedModel.setVersion(version);

@@ -99,7 +99,8 @@ final class InventoryDifferentialTest {
   }
 
   @Test
-  void rejectsEventBeyondEventLimit() {
+  void rejectsEventBeyondEventLimitOfVersion2() {
+    comparison.enableVersion(2);
     for (int i = 0; i < 100_000; i++) {
       assertThat(createEvent("e" + i, 1).getOutcome()).isEqualTo(Outcome.OUTCOME_OK);
     }
@@ -109,6 +110,8 @@ final class InventoryDifferentialTest {
     deletion.getDeleteEventBuilder().setEventId("e0");
     comparison.executeRequest(deletion);
     assertThat(createEvent("last", 1).getOutcome()).isEqualTo(Outcome.OUTCOME_OK);
+    comparison.enableLatestVersion();
+    assertThat(createEvent("e0", 1).getOutcome()).isEqualTo(Outcome.OUTCOME_OK);
   }
 
   @Test

@@ -183,6 +183,8 @@ class RegionalReadTest extends GrantScenario {
 
     offers.releaseMessages();
     cluster.awaitEvent(SNAPSHOT_INSTALLED);
+    // The holder loads the event, and leaves this read to its round.
+    awaitOk(submitRead(NEIGHBOR, OTHER_SEAT));
     Call conflicting = submitRead(NEIGHBOR, SEAT);
     Call unrelated = submitRead(NEIGHBOR, OTHER_SEAT);
 

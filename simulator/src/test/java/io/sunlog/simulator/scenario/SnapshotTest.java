@@ -106,6 +106,8 @@ class SnapshotTest extends Scenario {
 
   @Test
   void corruptOlderSnapshotStopsItsSenderOnlyOnce() throws IOException {
+    // A paged state repairs its snapshot instead.
+    builder.setStateMachines(_ -> InventoryRelease.CURRENT);
     useShortLinks();
     startCluster();
     getReplica(FRANKFURT_1).killProcess();

@@ -162,6 +162,7 @@ class UnrelatedEpochTest extends Scenario {
         reply.replierNanos(),
         reply.logTimeMillis(),
         reply.heapBytes(),
+        reply.volumeBytes(),
         new VersionReport("", 99, 99, 99, version, version),
         reply.disk(),
         reply.term(),

@@ -17,10 +17,13 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.Versions;
+import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
+import io.sunlog.statemachine.StoredBytes;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,24 @@ public final class AppliedState {
    * lost indexes. Up to version 3, {@link LegacyOperatorState} replaces the {@link OperatorState}.
    */
   private static final byte FORMAT_VERSION = 4;
+
+  /** A snapshot, {@code whole}, that ends with {@code stateMachine}. */
+  private record PagedState(Snapshot whole, PagedSnapshot stateMachine) implements PagedSnapshot {
+    @Override
+    public void writeTo(DataOutputStream output) throws IOException {
+      whole.writeTo(output);
+    }
+
+    @Override
+    public List<Snapshot> getParts() {
+      return whole.getParts();
+    }
+
+    @Override
+    public void markSaved(StoredBytes content) {
+      stateMachine.markSaved(content);
+    }
+  }
 
   private final ExecutionState executionState;
   private final GrantTable grants;
@@ -242,8 +263,12 @@ public final class AppliedState {
                 lostIndexes),
             capture.sessions(),
             capture.stateMachine());
-    return Snapshot.concatenateParts(
-        () -> snapshots.stream().flatMap(snapshot -> snapshot.getParts().stream()).toList());
+    Snapshot whole =
+        Snapshot.concatenateParts(
+            () -> snapshots.stream().flatMap(snapshot -> snapshot.getParts().stream()).toList());
+    return capture.stateMachine() instanceof PagedSnapshot paged
+        ? new PagedState(whole, paged)
+        : whole;
   }
 
   private static Snapshot captureProtocolState(
@@ -275,6 +300,7 @@ public final class AppliedState {
         output.writeByte(budget.replica());
         output.writeLong(budget.stateBytes());
         output.writeLong(budget.sessionBytes());
+        output.writeLong(budget.diskBytes());
       }
       output.writeLong(wallClockOffsetMillis);
       LostIndexes.writeIndexes(lostIndexes, output);
@@ -312,7 +338,8 @@ public final class AppliedState {
         version >= 4
             ? OperatorState.readState(input)
             : OperatorState.EMPTY.observeEntries(LegacyOperatorState.readPins(input, version));
-    Payload.MemoryBudget budget = version > 1 && input.readBoolean() ? readBudget(input) : null;
+    Payload.MemoryBudget budget =
+        version > 1 && input.readBoolean() ? readBudget(input, version) : null;
     if (version == 2 || version == 3) {
       LegacyOperatorState.skipChangeHistory(input);
     }
@@ -387,9 +414,14 @@ public final class AppliedState {
     }
   }
 
-  private static Payload.MemoryBudget readBudget(DataInputStream input) throws IOException {
+  private static Payload.MemoryBudget readBudget(DataInputStream input, int version)
+      throws IOException {
     try {
-      return new Payload.MemoryBudget(input.readByte(), input.readLong(), input.readLong());
+      return new Payload.MemoryBudget(
+          input.readByte(),
+          input.readLong(),
+          input.readLong(),
+          version >= 4 ? input.readLong() : 0);
     } catch (IllegalArgumentException malformed) {
       throw new IOException(
           "the snapshot's memory budget is malformed: " + malformed.getMessage(), malformed);

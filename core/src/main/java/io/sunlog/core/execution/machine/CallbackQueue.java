@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * Carries callbacks from the executing threads to the protocol thread. Each piece of work that the
- * protocol thread has queued adds at most three, which bounds the queue.
+ * protocol thread has queued adds at most three, and one for each scope that it lacks, which bounds
+ * the queue.
  */
 public final class CallbackQueue {
   private final List<Runnable> callbacks = new ArrayList<>();

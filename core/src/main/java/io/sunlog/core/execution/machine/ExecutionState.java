@@ -16,6 +16,7 @@ import io.sunlog.core.model.log.WriteId;
 import io.sunlog.core.model.memory.MemoryUse;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.ResultBatch;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.nio.ByteBuffer;
@@ -56,6 +57,13 @@ public final class ExecutionState {
   private final StateMachine stateMachine;
   private final ScopeLocks locks;
   private final FeedRecordBuilder feedRecord = new FeedRecordBuilder();
+  private @Nullable Pager pager;
+
+  /** Whether an entry stops before a command that would block to load its units. */
+  private boolean defersLoads;
+
+  private List<String> missingUnits = List.of();
+
   private Payload.@Nullable MemoryBudget budget;
   private int enabledVersion = StateMachine.INITIAL_VERSION;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
@@ -82,9 +90,32 @@ public final class ExecutionState {
     locks = new ScopeLocks(stateMachine);
   }
 
+  /** Lets the state machine evict. It precedes every other use of this state. */
+  void startPaging(long residentLimitBytes) {
+    pager = stateMachine.getPager().orElseThrow();
+    pager.setResidentLimit(residentLimitBytes);
+  }
+
+  /** Returns null unless the state is paged. Any thread may call it. */
+  public @Nullable Pager getPager() {
+    return pager;
+  }
+
+  public void setDefersLoads(boolean defersLoads) {
+    this.defersLoads = defersLoads;
+  }
+
+  /** Returns, once, the units for lack of which {@link #applyEntry} has returned null. */
+  public List<String> takeMissingUnits() {
+    List<String> units = missingUnits;
+    missingUnits = List.of();
+    return units;
+  }
+
   public void applyBudget(Payload.MemoryBudget newBudget) {
     budget = newBudget;
     stateMachine.setMemoryBudget(newBudget.stateBytes());
+    stateMachine.setDiskBudget(newBudget.diskBytes());
     sessions.setMemoryBudget(newBudget.sessionBytes());
   }
 
@@ -100,7 +131,11 @@ public final class ExecutionState {
   }
 
   public MemoryUse measureMemoryUse() {
-    return new MemoryUse(stateMachine.getModelledBytes(), sessions.getModelledBytes(), budget);
+    return new MemoryUse(
+        stateMachine.getModelledBytes(),
+        sessions.getModelledBytes(),
+        budget,
+        pager == null ? stateMachine.getModelledBytes() : pager.getResidentBytes());
   }
 
   public List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {
@@ -221,6 +256,12 @@ public final class ExecutionState {
     for (int offset = 0;
         offset < count && feedRecord.getSizeBytes() < maxResultBytes && !timer.isSliceOver();
         offset++) {
+      if (defersLoads && pager != null && !pager.isScopeResident(scopes[offset])) {
+        missingUnits = pager.findCommandLoads(payloads[offset].command());
+        if (!missingUnits.isEmpty()) {
+          return;
+        }
+      }
       SessionTable.Execution execution;
       long appliedIndex = ScopeLocks.INCOMPLETE;
       ScopeLocks.Stripe[] stripes = locks.lockForCommand(scopes[offset]);

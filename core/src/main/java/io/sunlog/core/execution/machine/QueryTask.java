@@ -7,9 +7,11 @@ import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +53,24 @@ public final class QueryTask {
   private final @Nullable PendingCommands[] commandsByStripe;
   private final long globalConflictId;
   private final BitSet positions;
+  private final Consumer<ColdQueries> loader;
+  private final BitSet coldSlots = new BitSet(0);
   private ResultBatch results;
   private long resultBytes;
   private boolean postponed;
 
-  /** {@code appliedIndex} is the last index that {@code state} has applied. */
+  /**
+   * {@code appliedIndex} is the last index that {@code state} has applied. {@code loader} gets the
+   * queries that need a load, on the protocol thread.
+   */
   public QueryTask(
-      Permit permit, ExecutionState state, long appliedIndex, CallbackQueue callbacks) {
+      Permit permit,
+      ExecutionState state,
+      long appliedIndex,
+      CallbackQueue callbacks,
+      Consumer<ColdQueries> loader) {
     this.permit = permit;
+    this.loader = loader;
     this.state = state;
     this.callbacks = callbacks;
     startIndex = appliedIndex;
@@ -179,6 +191,13 @@ public final class QueryTask {
     }
     byte[] query = batch.getQuery(position);
     long scope = batch.getScope(batch.getScopeSlot(position));
+    Pager pager = state.getPager();
+    if (pager != null
+        && query != null
+        && !pager.isScopeResident(scope)
+        && deferQuery(pager, query, batch.getScopeSlot(position))) {
+      return;
+    }
     ScopeLocks.Stripe stripe = state.getLocks().getStripe(scope);
     long conflictId;
     long index;
@@ -220,6 +239,30 @@ public final class QueryTask {
       results = new ResultBatch(0);
       resultBytes = 0;
     }
+  }
+
+  /**
+   * Returns whether {@code query} waits for a load, with the others of its scope's {@code slot}.
+   */
+  private boolean deferQuery(Pager pager, byte[] query, int slot) {
+    if (coldSlots.get(slot)) {
+      return true;
+    }
+    List<String> units = pager.findQueryLoads(query);
+    if (units.isEmpty()) {
+      return false;
+    }
+    coldSlots.set(slot);
+    BitSet slots = new BitSet();
+    slots.set(slot);
+    ColdQueries cold =
+        new ColdQueries(
+            new SelectedQueries(batch, slots),
+            permit.test() == null ? permit.strategy() : null,
+            pager,
+            units);
+    callbacks.addCallback(() -> loader.accept(cold));
+    return true;
   }
 
   /**

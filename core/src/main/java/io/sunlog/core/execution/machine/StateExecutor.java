@@ -8,6 +8,7 @@ import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.ResultBatch;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +84,7 @@ public final class StateExecutor {
   }
 
   /** Returns the task that answers the queries of {@code permit}. No entry may interrupt it. */
-  public QueryTask createQueryTask(QueryTask.Permit permit) {
-    return new QueryTask(permit, state, index, callbacks);
+  public QueryTask createQueryTask(QueryTask.Permit permit, Consumer<ColdQueries> loader) {
+    return new QueryTask(permit, state, index, callbacks, loader);
   }
 }

@@ -15,6 +15,10 @@ public record StateImage(
     this(index, logTimeMillis, version, stateMachine, IndexSet.EMPTY);
   }
 
+  public StateImage withStateMachine(Snapshot snapshot) {
+    return new StateImage(index, logTimeMillis, version, snapshot, lostIndexes);
+  }
+
   public StateImage withLostIndexes(IndexSet indexes) {
     return new StateImage(index, logTimeMillis, version, stateMachine, indexes);
   }

@@ -10,31 +10,70 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.log.Payload.ClusterVersion;
 import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.memory.HeapShares;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
+import io.sunlog.statemachine.StoredBytes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds an {@link AppliedState} from a snapshot on a storage thread, for the protocol to take. */
 public final class StateLoader implements SnapshotReader {
+  /** Opens the {@code remainder} of a stream instead of reading it. */
+  private record Opener(PagedStateMachineFactory factory, Supplier<StoredBytes> remainder)
+      implements StateMachineFactory {
+    @Override
+    public StateMachine createEmpty() {
+      return factory.createEmpty();
+    }
+
+    @Override
+    public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
+      return factory.openSnapshot(remainder.get());
+    }
+  }
+
   private final StateMachineFactory factory;
+  private final @Nullable PagedStateMachineFactory pagedFactory;
   private final Limits limits;
   private volatile @Nullable AppliedState loaded;
 
   public StateLoader(StateMachineFactory factory, Limits limits) {
     this.factory = new CheckedFactory(factory);
+    pagedFactory = factory instanceof PagedStateMachineFactory paged ? paged : null;
     this.limits = limits;
   }
 
   @Override
   public void readFrom(DataInputStream input) throws IOException {
-    loaded = AppliedState.restoreSnapshot(input, factory, limits);
+    loaded = startPaging(AppliedState.restoreSnapshot(input, factory, limits));
+  }
+
+  @Override
+  public void readFrom(DataInputStream input, Supplier<StoredBytes> remainder) throws IOException {
+    StateMachineFactory opener =
+        pagedFactory == null ? factory : new Opener(pagedFactory, remainder);
+    loaded = startPaging(AppliedState.restoreSnapshot(input, opener, limits));
+  }
+
+  @Override
+  public boolean isPaged() {
+    return pagedFactory != null;
+  }
+
+  private AppliedState startPaging(AppliedState state) {
+    if (isPaged()) {
+      state.getExecutionState().startPaging(HeapShares.computeResidentLimit(limits.heapBytes()));
+    }
+    return state;
   }
 
   @Override
@@ -69,9 +108,10 @@ public final class StateLoader implements SnapshotReader {
   }
 
   public AppliedState createEmptyState(Membership membership) {
-    return new AppliedState(
-        new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration(), List.of()),
-        new SessionTable(limits),
-        createEmptyStateMachine());
+    return startPaging(
+        new AppliedState(
+            new LogPrefix(LogPosition.ORIGIN, 0, membership.getInitialConfiguration(), List.of()),
+            new SessionTable(limits),
+            createEmptyStateMachine()));
   }
 }

@@ -6,6 +6,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The completion of a {@link DiskRequest}. */
 public sealed interface DiskEvent {
@@ -26,6 +27,16 @@ public sealed interface DiskEvent {
   record ChunkRead(DiskRequest.ReadSnapshotChunk request, byte[] data) implements DiskEvent {}
 
   record ChunkWritten(int sizeBytes) implements DiskEvent {}
+
+  /** {@code failure} describes the damage that has ended the load, or is null. */
+  record UnitsLoaded(DiskRequest.LoadUnits request, @Nullable String failure)
+      implements DiskEvent {}
+
+  /** Has empty {@code data} if the bytes are unreadable. */
+  record UnitChunkRead(DiskRequest.ReadUnitChunk request, byte[] data) implements DiskEvent {}
+
+  /** If the chunks were not {@code valid}, the unit is still damaged. */
+  record UnitRepaired(boolean valid) implements DiskEvent {}
 
   /** If the file was not {@code valid}, it was discarded and the reader was not called. */
   record SnapshotInstalled(SnapshotDescriptor snapshot, boolean valid) implements DiskEvent {}

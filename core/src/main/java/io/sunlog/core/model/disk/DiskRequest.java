@@ -8,7 +8,10 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StoredBytes;
+import io.sunlog.statemachine.StoredUnit;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +28,9 @@ public sealed interface DiskRequest {
     FEED,
     READ,
     SNAPSHOT,
-    HISTORY
+    HISTORY,
+    COMMAND_LOAD,
+    QUERY_LOAD
   }
 
   /** Work on the gaps of change feeds. Each answers one {@link DiskEvent.HistoryEvent}. */
@@ -36,6 +41,9 @@ public sealed interface DiskRequest {
       case Write _, CompactLog _, SaveDiscardedEntries _ -> Queue.LOG;
       case AppendFeed _, SkipFeed _ -> Queue.FEED;
       case HistoryRequest _ -> Queue.HISTORY;
+      case LoadUnits load -> load.forCommand() ? Queue.COMMAND_LOAD : Queue.QUERY_LOAD;
+      case ReadUnitChunk _, RepairUnit _ -> Queue.QUERY_LOAD;
+      case RejectSnapshot _ -> Queue.COMMAND_LOAD;
       case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
       case SaveSnapshot _, WriteSnapshotChunk _, InstallSnapshot _, DeleteSnapshots _ ->
           Queue.SNAPSHOT;
@@ -134,6 +142,29 @@ public sealed interface DiskRequest {
    * Deletes the snapshots whose index is below {@code beforeIndex} and not in {@code keptIndexes}.
    */
   record DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes) implements DiskRequest {}
+
+  /**
+   * Makes {@code units} resident, and answers {@link DiskEvent.UnitsLoaded}.
+   *
+   * @param optional whether to skip a unit for which {@code pager} has no room
+   */
+  record LoadUnits(Pager pager, List<String> units, boolean forCommand, boolean optional)
+      implements DiskRequest {}
+
+  /** Reads {@code bytes} for {@code peer}. Answers {@link DiskEvent.UnitChunkRead}. */
+  record ReadUnitChunk(int peer, Message.UnitChunkRequest message, StoredBytes bytes)
+      implements DiskRequest {}
+
+  /**
+   * Replaces a damaged {@code unit} with {@code chunks}. Answers {@link DiskEvent.UnitRepaired}.
+   */
+  record RepairUnit(Pager pager, StoredUnit unit, List<byte[]> chunks) implements DiskRequest {}
+
+  /**
+   * Stops the replica if {@code unit} is still unreadable. The next start then verifies the whole
+   * snapshot, and so finds the damage.
+   */
+  record RejectSnapshot(Pager pager, String unit) implements DiskRequest {}
 
   /** Reads the reply to the {@code message} of {@code peer}. */
   record ServeFeed(int peer, Message.FeedRequest message) implements HistoryRequest {}

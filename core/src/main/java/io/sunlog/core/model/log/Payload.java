@@ -264,13 +264,26 @@ public sealed interface Payload {
    * Limits the modelled size of the state machine and of the sessions, from this entry on.
    *
    * @param replica the one whose heap decided the budget
+   * @param diskBytes the limit on a paged state, of which {@code stateBytes} then limits only the
+   *     part that must be resident; or 0
    */
-  record MemoryBudget(int replica, long stateBytes, long sessionBytes) implements Payload {
+  record MemoryBudget(int replica, long stateBytes, long sessionBytes, long diskBytes)
+      implements Payload {
+    /** Creates a budget without a disk budget. */
+    public MemoryBudget(int replica, long stateBytes, long sessionBytes) {
+      this(replica, stateBytes, sessionBytes, 0);
+    }
+
+    /** Returns the limit on the whole state machine. */
+    public long getTotalStateBytes() {
+      return diskBytes == 0 ? stateBytes : diskBytes;
+    }
+
     public MemoryBudget {
-      if (replica < 0 || stateBytes < 0 || sessionBytes < 0) {
+      if (replica < 0 || stateBytes < 0 || sessionBytes < 0 || diskBytes < 0) {
         throw new IllegalArgumentException(
-            "replica %d, stateBytes %d and sessionBytes %d must not be negative"
-                .formatted(replica, stateBytes, sessionBytes));
+            "replica %d, stateBytes %d, sessionBytes %d and diskBytes %d must not be negative"
+                .formatted(replica, stateBytes, sessionBytes, diskBytes));
       }
     }
   }

@@ -24,6 +24,7 @@ final class PayloadCodec {
   private static final byte ACTIVATE_GRANT = 11;
   private static final byte MEMORY_BUDGET = 20;
   private static final byte CLUSTER_VERSION = 21;
+  private static final byte MEMORY_AND_DISK_BUDGET = 22;
   private static final byte INITIAL_SETTINGS = 30;
   private static final byte OPERATOR_CHANGE = 31;
   static final byte RECOVERY = 13;
@@ -47,7 +48,7 @@ final class PayloadCodec {
           case Payload.NoOp _ -> 1;
           case Payload.Padding _, Payload.WindowSize _ -> Integer.BYTES;
           case Payload.Retention _ -> Long.BYTES;
-          case Payload.MemoryBudget _ -> 1 + 2 * Long.BYTES;
+          case Payload.MemoryBudget budget -> 1 + (budget.diskBytes() == 0 ? 2 : 3) * Long.BYTES;
           case Payload.ClusterVersion _ -> 2 * Integer.BYTES;
           case Payload.Configuration _ -> 2;
           case Payload.Handoff _, Payload.Rejoin _ -> 1 + Long.BYTES;
@@ -119,8 +120,17 @@ final class PayloadCodec {
       case Payload.Retention(long firstIndex) -> output.put(RETENTION).putLong(firstIndex);
       case Payload.ActivateGrant(long grantIndex) -> output.put(ACTIVATE_GRANT).putLong(grantIndex);
       case Payload.RevokeGrant(long grantIndex) -> output.put(REVOKE_GRANT).putLong(grantIndex);
-      case Payload.MemoryBudget(int replica, long stateBytes, long sessionBytes) ->
-          output.put(MEMORY_BUDGET).put((byte) replica).putLong(stateBytes).putLong(sessionBytes);
+      case Payload.MemoryBudget(
+              int replica,
+              long stateBytes,
+              long sessionBytes,
+              long diskBytes) -> {
+        output.put(diskBytes == 0 ? MEMORY_BUDGET : MEMORY_AND_DISK_BUDGET);
+        output.put((byte) replica).putLong(stateBytes).putLong(sessionBytes);
+        if (diskBytes != 0) {
+          output.putLong(diskBytes);
+        }
+      }
       case Payload.ClusterVersion(int protocol, int stateMachine) ->
           output.put(CLUSTER_VERSION).putInt(protocol).putInt(stateMachine);
     }
@@ -178,6 +188,8 @@ final class PayloadCodec {
       case RETENTION -> new Payload.Retention(input.getLong());
       case ACTIVATE_GRANT -> new Payload.ActivateGrant(input.getLong());
       case REVOKE_GRANT -> new Payload.RevokeGrant(input.getLong());
+      case MEMORY_AND_DISK_BUDGET ->
+          new Payload.MemoryBudget(input.get(), input.getLong(), input.getLong(), input.getLong());
       case MEMORY_BUDGET -> new Payload.MemoryBudget(input.get(), input.getLong(), input.getLong());
       case CLUSTER_VERSION -> new Payload.ClusterVersion(input.getInt(), input.getInt());
       default -> LegacyPayloadDecoder.readPayload(kind, input);

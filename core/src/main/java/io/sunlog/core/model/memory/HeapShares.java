@@ -22,7 +22,23 @@ public final class HeapShares {
   /** A session table at the default limits. */
   private static final long MAX_SESSION_BYTES = 512L << 20;
 
+  /** Leaves room for the feed's half of the volume, and for snapshot files that are half in use. */
+  private static final int VOLUME_SHARE_DIVISOR = 4;
+
+  /** The resident part of a paged state, if the heap is unknown. */
+  private static final long DEFAULT_RESIDENT_BYTES = 128L << 20;
+
   private HeapShares() {}
+
+  /** Returns the modelled size of a paged state that fits {@code volumeBytes}; never 0. */
+  public static long computeDiskBudget(long volumeBytes) {
+    return Math.ceilDiv(volumeBytes, VOLUME_SHARE_DIVISOR);
+  }
+
+  /** Returns how much of a paged state stays in {@code heapBytes}, which are 0 if unknown. */
+  public static long computeResidentLimit(long heapBytes) {
+    return heapBytes == 0 ? DEFAULT_RESIDENT_BYTES : computeBudget(0, heapBytes).stateBytes();
+  }
 
   /** Returns the budget that fits the {@code heapBytes} of {@code replica}. */
   public static Payload.MemoryBudget computeBudget(int replica, long heapBytes) {

@@ -34,6 +34,7 @@ public sealed interface Message {
       case ReleaseRequest _, Release _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, DigestMessage _ -> Lane.CONTROL;
+      case UnitChunkRequest _, UnitChunk _ -> Lane.BULK;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
       case LinkProbePadding _ -> Lane.BULK;
 
@@ -111,6 +112,7 @@ public sealed interface Message {
    * @param replierNanos the replier's boot clock
    * @param logTimeMillis the replier's log time
    * @param heapBytes see {@link io.sunlog.core.model.support.Limits#heapBytes}
+   * @param volumeBytes see {@link io.sunlog.core.model.support.Limits#volumeBytes}
    * @param voteLeaseNanos how much longer the replier withholds its vote; 0 for a learner
    * @param leaseNanos the duration of the renewals, and of a withholding that begins now
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
@@ -123,6 +125,7 @@ public sealed interface Message {
       @Wire.Fixed long replierNanos,
       long logTimeMillis,
       long heapBytes,
+      long volumeBytes,
       VersionReport versions,
       DiskReport disk,
       long term,
@@ -520,6 +523,14 @@ public sealed interface Message {
 
   /** Has empty {@code data} if the snapshot has been deleted. */
   record SnapshotChunk(SnapshotDescriptor snapshot, long offset, byte[] data) implements Message {}
+
+  /** Asks for the stored bytes of a paged state's unit from {@code offset} on, for a repair. */
+  record UnitChunkRequest(String name, long length, @Wire.Fixed long checksum, long offset)
+      implements Message {}
+
+  /** Has empty {@code data} if the sender cannot read that version of the unit. */
+  record UnitChunk(@Wire.Fixed long checksum, long offset, long appliedIndex, byte[] data)
+      implements Message {}
 
   /** Asks for the extent within {@code gap} that ends at its last index. */
   record FeedExtentRequest(IndexSet.Range gap) implements FeedRequest {}

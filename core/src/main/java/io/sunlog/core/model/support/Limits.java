@@ -19,6 +19,8 @@ package io.sunlog.core.model.support;
  *     on a second thread
  * @param heapBytes the heap that this replica may use, or {@link #UNKNOWN_HEAP}. The smallest of
  *     all replicas' decides the memory budget
+ * @param volumeBytes the size of the volume that has this replica's paged state, or 0. The smallest
+ *     of all replicas' decides the disk budget
  */
 public record Limits(
     int sessionWindow,
@@ -31,7 +33,8 @@ public record Limits(
     long snapshotIntervalBytes,
     int snapshotChunkBytes,
     int busyExecutionPercent,
-    long heapBytes) {
+    long heapBytes,
+    long volumeBytes) {
   /** The {@code heapBytes} of a replica that does not limit the memory budget. */
   public static final long UNKNOWN_HEAP = 0;
 
@@ -87,6 +90,14 @@ public record Limits(
   }
 
   public Limits withHeapBytes(long newHeapBytes) {
+    return withSizes(newHeapBytes, volumeBytes);
+  }
+
+  public Limits withVolumeBytes(long newVolumeBytes) {
+    return withSizes(heapBytes, newVolumeBytes);
+  }
+
+  private Limits withSizes(long newHeapBytes, long newVolumeBytes) {
     return new Limits(
         sessionWindow,
         maxSessionCount,
@@ -98,7 +109,8 @@ public record Limits(
         snapshotIntervalBytes,
         snapshotChunkBytes,
         busyExecutionPercent,
-        newHeapBytes);
+        newHeapBytes,
+        newVolumeBytes);
   }
 
   /** Builds limits that have the default for each component that is not set. */
@@ -176,7 +188,8 @@ public record Limits(
           snapshotIntervalBytes,
           snapshotChunkBytes,
           busyExecutionPercent,
-          UNKNOWN_HEAP);
+          UNKNOWN_HEAP,
+          /* volumeBytes= */ 0);
     }
   }
 }

@@ -50,6 +50,9 @@ public enum ProtocolEvent {
   SNAPSHOT_SAVED,
   SNAPSHOT_TRANSFER_STARTED,
   SNAPSHOT_INSTALLED,
+  /** A unit of a paged state cannot be loaded, and its requests wait for a repair. */
+  STATE_DAMAGE_FOUND,
+  STATE_DAMAGE_REPAIRED,
   /** A peer's data directory has another history under the same log id, so it is ignored. */
   UNRELATED_EPOCH_DETECTED
 }

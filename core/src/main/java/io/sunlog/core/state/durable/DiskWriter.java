@@ -55,6 +55,7 @@ public final class DiskWriter implements LogListener {
   private @Nullable LogPosition resetTo;
   private boolean hasProtocolEntry;
   private long durableIndex;
+  private ReplicaContext.@Nullable Stopwatch sinceLoadStart;
   private DurableWatermark durableMark;
   private LogPosition durableWitnessedCommit;
   private long syncNanos;
@@ -113,10 +114,20 @@ public final class DiskWriter implements LogListener {
     return !pendingWrites.isEmpty();
   }
 
+  /** Notes that committed entries wait for a load, until {@link #finishLoad}. */
+  public void startLoad() {
+    sinceLoadStart = context.startStopwatch();
+  }
+
+  public void finishLoad() {
+    sinceLoadStart = null;
+  }
+
   /** Returns whether the disk has stopped. One that works through a long queue has not. */
   public boolean isStalled() {
     PendingWrite oldest = pendingWrites.peekFirst();
     return feed.isStalled()
+        || (sinceLoadStart != null && sinceLoadStart.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS))
         || (oldest != null
             && context.getNowNanos() - oldest.submitNanos >= Timeouts.DISK_STALL_TIMEOUT_NANOS
             && sinceCompletion.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS)

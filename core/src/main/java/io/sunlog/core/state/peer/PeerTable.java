@@ -143,7 +143,7 @@ public final class PeerTable {
     peer.sinceReply.restart();
     logTimes.recordReply(sender, reply.sentNanos(), reply.logTimeMillis());
     logTimes.recordLeaderBound(sentNanos, reply.unreachableLogTimeMillis());
-    heaps.recordHeap(sender, reply.heapBytes());
+    heaps.recordHeap(sender, reply.heapBytes(), reply.volumeBytes());
     peer.versions = reply.versions();
     peer.repliedSinceStart = true;
     peer.diskReliable = reply.disk().reliable();

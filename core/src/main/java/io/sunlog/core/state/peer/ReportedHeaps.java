@@ -9,45 +9,60 @@ import io.sunlog.core.state.context.ReplicaContext;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The heap that each replica last reported, and the memory budget that follows from them. */
+/** The heap and volume that each replica last reported, and the budget that follows from them. */
 public final class ReportedHeaps {
   /** A replica that is silent for this long no longer keeps the budget from rising. */
   private static final long REPORT_TIMEOUT_NANOS = 300_000 * Timeouts.MILLISECOND;
 
   private final int self;
   private final long[] heapBytes;
+  private final long[] volumeBytes;
   private final ReplicaContext.Stopwatch[] sinceReport;
 
   public ReportedHeaps(ReplicaContext context) {
     self = context.getSelf();
     heapBytes = new long[context.getReplicaCount()];
     Arrays.fill(heapBytes, ReportedMinimum.NOT_REPORTED);
+    volumeBytes = heapBytes.clone();
     heapBytes[self] = context.getLimits().heapBytes();
+    volumeBytes[self] = context.getLimits().volumeBytes();
     sinceReport = new ReplicaContext.Stopwatch[heapBytes.length];
     Arrays.setAll(sinceReport, _ -> context.startStopwatch());
   }
 
-  public void recordHeap(int peer, long reportedBytes) {
+  public void recordHeap(int peer, long reportedBytes, long reportedVolumeBytes) {
     heapBytes[peer] = reportedBytes;
+    volumeBytes[peer] = reportedVolumeBytes;
     sinceReport[peer].restart();
   }
 
   /** Returns the budget that should replace {@code current}, or null if that should stay. */
   public Payload.@Nullable MemoryBudget findNextBudget(Payload.@Nullable MemoryBudget current) {
-    ReportedMinimum minimum = ReportedMinimum.findMinimum(heapBytes.length, this::getLimitingBytes);
+    ReportedMinimum minimum = findMinimum(heapBytes);
     if (minimum == null) {
       return null;
     }
     Payload.MemoryBudget next = HeapShares.computeBudget(minimum.replica(), minimum.value());
-    boolean lower = current == null || next.stateBytes() < current.stateBytes();
+    ReportedMinimum volume = findMinimum(volumeBytes);
+    long diskBytes = volume == null ? 0 : HeapShares.computeDiskBudget(volume.value());
     // A replica that has not reported to this process may be the reason for the current budget.
-    return lower || (minimum.allReported() && !next.equals(current)) ? next : null;
+    if (current != null && !minimum.allReported()) {
+      next = next.stateBytes() < current.stateBytes() ? next : current;
+      diskBytes = Math.min(diskBytes, current.diskBytes());
+    }
+    next =
+        new Payload.MemoryBudget(next.replica(), next.stateBytes(), next.sessionBytes(), diskBytes);
+    return next.equals(current) ? null : next;
   }
 
-  private long getLimitingBytes(int replica) {
-    return heapBytes[replica] == Limits.UNKNOWN_HEAP
+  private @Nullable ReportedMinimum findMinimum(long[] sizes) {
+    return ReportedMinimum.findMinimum(sizes.length, replica -> getLimitingBytes(sizes, replica));
+  }
+
+  private long getLimitingBytes(long[] sizes, int replica) {
+    return sizes[replica] == Limits.UNKNOWN_HEAP
             || (replica != self && sinceReport[replica].hasElapsed(REPORT_TIMEOUT_NANOS))
         ? ReportedMinimum.UNLIMITED
-        : heapBytes[replica];
+        : sizes[replica];
   }
 }

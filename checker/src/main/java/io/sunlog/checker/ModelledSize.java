@@ -1,0 +1,31 @@
+package io.sunlog.checker;
+
+/**
+ * The sizes that the budget limits, or a change to them.
+ *
+ * @param indexBytes the size of the catalog and the expiry schedule
+ */
+record ModelledSize(long totalBytes, long indexBytes) {
+  static final ModelledSize ZERO = new ModelledSize(0, 0);
+
+  static ModelledSize measureEvent(EventModel event) {
+    return new ModelledSize(
+        event.getModelledBytes(), 32 + event.id.length() + 96L * event.holds.size());
+  }
+
+  ModelledSize addSize(ModelledSize other) {
+    return new ModelledSize(totalBytes + other.totalBytes, indexBytes + other.indexBytes);
+  }
+
+  ModelledSize subtractSize(ModelledSize other) {
+    return new ModelledSize(totalBytes - other.totalBytes, indexBytes - other.indexBytes);
+  }
+
+  /** Returns whether an event of {@code eventBytes} must not grow. */
+  boolean reachesBudget(long eventBytes, long memoryBudgetBytes, long diskBudgetBytes) {
+    if (diskBudgetBytes == 0) {
+      return totalBytes >= memoryBudgetBytes;
+    }
+    return totalBytes >= diskBudgetBytes || indexBytes + eventBytes >= memoryBudgetBytes;
+  }
+}

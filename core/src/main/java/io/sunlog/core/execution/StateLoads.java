@@ -1,0 +1,267 @@
+package io.sunlog.core.execution;
+
+import io.sunlog.core.execution.machine.CallbackQueue;
+import io.sunlog.core.execution.machine.ColdQueries;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.statemachine.Pager;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has storage's threads load the units of a paged state: ahead of their use when a request arrives
+ * or is appended, and on demand when execution finds one missing. A query then waits alone, but an
+ * entry suspends the execution queue. See journal/state-on-disk.md.
+ */
+public final class StateLoads {
+  /** Bounds the memory that queries load before the next eviction. */
+  private static final int MAX_QUERY_LOAD_COUNT = 8;
+
+  /** Further queries are dropped, and time out. */
+  private static final int MAX_WAITING_QUERY_COUNT = 1 << 16;
+
+  private static final int MAX_PREFETCH_COUNT = 256;
+
+  /** Bounds the protocol thread's work for a batch, whose scopes need not exist. */
+  private static final int MAX_BATCH_PREFETCH_COUNT = 32;
+
+  /** Loads further ahead of the applied index could be evicted before their use. */
+  private static final int MAX_PREFETCH_INDEX_COUNT = 1 << 16;
+
+  private final ReplicaContext context;
+  private final LocalState local;
+  private final ExecutionQueue queue;
+  private final CallbackQueue callbacks;
+  private final Consumer<ColdQueries> queryListener;
+  private final Set<DiskRequest.LoadUnits> prefetches = new HashSet<>();
+  private final ArrayDeque<ColdQueries> waitingQueries = new ArrayDeque<>();
+  private final IdentityHashMap<DiskRequest.LoadUnits, ColdQueries> loadingQueries =
+      new IdentityHashMap<>();
+  private final List<ColdQueries> failedQueries = new ArrayList<>();
+  private @Nullable Pager pager;
+  private long prefetchedIndex;
+
+  /** The loads for queries that no eviction has followed yet. */
+  private int unevictedLoadCount;
+
+  private boolean evictionQueued;
+
+  /** The load for which the execution queue is suspended. */
+  private DiskRequest.@Nullable LoadUnits entryLoad;
+
+  private boolean entryLoadFailed;
+  private boolean entryLoadRunning;
+
+  /** {@code queryListener} queues queries again, once their units have been loaded. */
+  StateLoads(
+      ReplicaContext context,
+      LocalState local,
+      ExecutionQueue queue,
+      CallbackQueue callbacks,
+      Consumer<ColdQueries> queryListener) {
+    this.context = context;
+    this.local = local;
+    this.queue = queue;
+    this.callbacks = callbacks;
+    this.queryListener = queryListener;
+  }
+
+  /** Returns the pager of the present state, or null if that is not paged. */
+  public @Nullable Pager getPager() {
+    return pager;
+  }
+
+  void setPager(@Nullable Pager newPager) {
+    pager = newPager;
+    retryFailedLoads();
+  }
+
+  /** Returns the units for which an entry waits, if their load has failed. */
+  public List<String> getFailedEntryUnits() {
+    return entryLoad != null && entryLoadFailed ? entryLoad.units() : List.of();
+  }
+
+  public void prefetchCommands(CommandBatch batch) {
+    if (pager == null || pager.isFullyResident()) {
+      return;
+    }
+    Set<Long> scopes = new HashSet<>();
+    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+      if (!pager.isScopeResident(batch.getScope(slot))) {
+        scopes.add(batch.getScope(slot));
+      }
+    }
+    for (CommandCursor cursor = batch.openCursor(); !scopes.isEmpty() && cursor.moveToNext(); ) {
+      if (scopes.remove(cursor.getScope())) {
+        prefetchUnits(pager, pager.findCommandLoads(cursor.copyCommand()), true);
+      }
+    }
+  }
+
+  public void prefetchQueries(QueryBatch batch) {
+    if (pager == null || pager.isFullyResident()) {
+      return;
+    }
+    // Slots are numbered in the order of their first positions.
+    int position = 0;
+    int missCount = 0;
+    for (int slot = 0;
+        slot < batch.getScopeCount() && missCount < MAX_BATCH_PREFETCH_COUNT;
+        slot++) {
+      if (!pager.isScopeResident(batch.getScope(slot))) {
+        missCount++;
+        while (batch.getScopeSlot(position) != slot) {
+          position++;
+        }
+        byte[] query = batch.getQuery(position);
+        if (query != null) {
+          prefetchUnits(pager, pager.findQueryLoads(query), false);
+        }
+      }
+    }
+  }
+
+  /** Prefetches for the new entries after {@code queuedIndex}, committed or not. */
+  void prefetchEntries(long queuedIndex) {
+    ReplicatedLog log = local.log();
+    long fromIndex = Math.max(prefetchedIndex, queuedIndex) + 1;
+    prefetchedIndex = Math.min(log.getLastIndex(), queuedIndex + MAX_PREFETCH_INDEX_COUNT);
+    if (pager == null || pager.isFullyResident() || fromIndex > prefetchedIndex) {
+      return;
+    }
+    for (LogEntry entry :
+        log.getEntries(log.findEntryStart(fromIndex), prefetchedIndex, Long.MAX_VALUE)) {
+      CommandBatch batch = entry.getBatch();
+      if (batch != null && entry.getFirstIndex() >= fromIndex) {
+        prefetchCommands(batch);
+      }
+    }
+  }
+
+  private void prefetchUnits(Pager target, List<String> units, boolean forCommand) {
+    // Commands keep half of the capacity.
+    int maxCount = forCommand ? MAX_PREFETCH_COUNT : MAX_PREFETCH_COUNT / 2;
+    if (!units.isEmpty() && prefetches.size() < maxCount) {
+      var request = new DiskRequest.LoadUnits(target, units, forCommand, /* optional= */ true);
+      if (prefetches.add(request)) {
+        context.submitDiskRequest(request);
+      }
+    }
+  }
+
+  /** Loads the {@code units} of {@code target}, for which the execution queue is suspended. */
+  void loadForEntry(Pager target, List<String> units) {
+    entryLoad = new DiskRequest.LoadUnits(target, units, true, /* optional= */ false);
+    entryLoadFailed = false;
+    entryLoadRunning = true;
+    local.disk().startLoad();
+    context.submitDiskRequest(entryLoad);
+  }
+
+  boolean isEntryWaiting() {
+    return entryLoad != null;
+  }
+
+  /** Lets the entry go on, which then loads its units itself. */
+  void cancelEntryLoad() {
+    entryLoad = null;
+    local.disk().finishLoad();
+  }
+
+  void loadForQueries(ColdQueries queries) {
+    if (queries.strategy() == null) {
+      prefetchUnits(queries.pager(), queries.units(), false);
+    } else if (waitingQueries.size() + failedQueries.size() < MAX_WAITING_QUERY_COUNT) {
+      waitingQueries.addLast(queries);
+      startQueryLoads();
+    }
+  }
+
+  private void startQueryLoads() {
+    while (!waitingQueries.isEmpty()
+        && loadingQueries.size() + unevictedLoadCount < MAX_QUERY_LOAD_COUNT) {
+      ColdQueries queries = waitingQueries.removeFirst();
+      if (!queries.queries().isCompleted()) {
+        var request =
+            new DiskRequest.LoadUnits(
+                queries.pager(), queries.units(), false, /* optional= */ false);
+        loadingQueries.put(request, queries);
+        context.submitDiskRequest(request);
+      }
+    }
+  }
+
+  public void completeLoad(DiskEvent.UnitsLoaded event) {
+    DiskRequest.LoadUnits request = event.request();
+    // The files of a state that has been replaced may be gone.
+    boolean failed = event.failure() != null && request.pager().equals(pager);
+    if (failed && !request.optional() && failedQueries.isEmpty() && !entryLoadFailed) {
+      context.reportEvent(ProtocolEvent.STATE_DAMAGE_FOUND, String.valueOf(event.failure()));
+    }
+    prefetches.remove(request);
+    ColdQueries queries = loadingQueries.remove(request);
+    if (queries != null && failed) {
+      failedQueries.add(queries);
+    } else if (queries != null) {
+      unevictedLoadCount++;
+      queryListener.accept(queries);
+    } else if (request.equals(entryLoad)) {
+      entryLoadFailed = failed;
+      entryLoadRunning = false;
+      if (!failed) {
+        cancelEntryLoad();
+      }
+    }
+    queueEviction();
+  }
+
+  /** Repeats the loads that have failed, after a repair or in case the error was transient. */
+  public void retryFailedLoads() {
+    if (entryLoad != null && !entryLoadRunning) {
+      entryLoadRunning = true;
+      context.submitDiskRequest(entryLoad);
+    }
+    waitingQueries.addAll(failedQueries);
+    failedQueries.clear();
+    startQueryLoads();
+  }
+
+  /** The eviction follows the queries that the completed loads were for. */
+  private void queueEviction() {
+    Pager target = pager;
+    if (evictionQueued || target == null) {
+      return;
+    }
+    evictionQueued = true;
+    int loadCount = unevictedLoadCount;
+    queue.addTask(
+        _ -> {
+          target.evictUnits();
+          callbacks.addCallback(() -> finishEviction(loadCount));
+        });
+  }
+
+  private void finishEviction(int loadCount) {
+    evictionQueued = false;
+    unevictedLoadCount -= loadCount;
+    if (unevictedLoadCount > 0) {
+      queueEviction();
+      context.requestFlushBy(context.getNowNanos());
+    }
+    startQueryLoads();
+  }
+}

@@ -1,0 +1,98 @@
+package io.sunlog.inventory;
+
+import io.sunlog.statemachine.Snapshot;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event as of the capture that follows this object's creation. Its parts are collected when
+ * another thread needs them, or before the event's next change, whichever comes first.
+ */
+final class EventImage {
+  /** The parts of one resident event, by the objects that {@link Event#captureParts} returns. */
+  static final class PartTable {
+    private IdentityHashMap<Snapshot, EventPart> partsByObject = new IdentityHashMap<>(0);
+
+    /** {@code parts} have the bytes of {@code objects}, in the same order. */
+    synchronized void setParts(List<Snapshot> objects, List<EventPart> parts) {
+      partsByObject = new IdentityHashMap<>(objects.size());
+      for (int index = 0; index < objects.size(); index++) {
+        partsByObject.put(objects.get(index), parts.get(index));
+      }
+    }
+
+    private synchronized List<EventPart> resolveParts(List<Snapshot> objects) {
+      List<EventPart> parts =
+          objects.stream()
+              .map(
+                  object ->
+                      Objects.requireNonNullElseGet(
+                          partsByObject.get(object), () -> EventPart.measurePart(object)))
+              .toList();
+      setParts(objects, parts);
+      return parts;
+    }
+  }
+
+  private record Collected(EventEntry.Summary summary, List<Snapshot> objects, PartTable table) {}
+
+  private record Resolved(EventEntry entry, List<EventPart> parts) {}
+
+  /** Computing checksums takes this lock, so that {@link #collectParts} never waits for it. */
+  private final Object resolutionLock = new Object();
+
+  private @Nullable Event uncollectedEvent;
+  private @Nullable PartTable table;
+  private @Nullable Collected collected;
+  private @Nullable Resolved resolved;
+
+  EventImage(Event event, PartTable table) {
+    uncollectedEvent = event;
+    this.table = table;
+  }
+
+  EventImage(EventEntry.Summary summary, List<EventPart> parts) {
+    resolved = new Resolved(new EventEntry(summary, parts), parts);
+  }
+
+  /** Ends the image's dependence on the event, which may then change. */
+  synchronized void collectParts() {
+    if (uncollectedEvent != null) {
+      collected =
+          new Collected(
+              new EventEntry.Summary(uncollectedEvent),
+              uncollectedEvent.captureParts(),
+              Objects.requireNonNull(table));
+      uncollectedEvent = null;
+      table = null;
+    }
+  }
+
+  EventEntry getEntry() {
+    return resolveImage().entry();
+  }
+
+  List<EventPart> getParts() {
+    return resolveImage().parts();
+  }
+
+  private Resolved resolveImage() {
+    synchronized (resolutionLock) {
+      if (resolved == null) {
+        Collected source = takeCollected();
+        List<EventPart> parts = source.table().resolveParts(source.objects());
+        resolved = new Resolved(new EventEntry(source.summary(), parts), parts);
+      }
+      return Objects.requireNonNull(resolved);
+    }
+  }
+
+  private synchronized Collected takeCollected() {
+    collectParts();
+    Collected taken = Objects.requireNonNull(collected);
+    collected = null;
+    return taken;
+  }
+}

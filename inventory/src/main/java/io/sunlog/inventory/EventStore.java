@@ -1,0 +1,507 @@
+package io.sunlog.inventory;
+
+import io.sunlog.inventory.Result.EventListing;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StoredBytes;
+import io.sunlog.statemachine.StoredUnit;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All events: those of the latest stored snapshot, overlaid with a slot for each that is resident
+ * or has changed since. An evicted event keeps in memory only the parts that no snapshot has.
+ *
+ * <p>The <em>owner</em>, the thread that applies commands, changes and evicts events. Any thread
+ * may find and load them. Finding a resident event takes no lock, and no I/O holds the lock.
+ */
+final class EventStore {
+  /** A snapshot is due when evicted events keep this part of the limit in memory. */
+  private static final int UNSAVED_LIMIT_DIVISOR = 8;
+
+  private static final long MIN_UNSAVED_LIMIT_BYTES = 1 << 20;
+
+  /** The heap of an {@link EventPart} and its range. */
+  private static final int PART_OVERHEAD_BYTES = 96;
+
+  /** Loads ahead of a use may exceed the limit by this part of it. */
+  private static final int PREFETCH_LIMIT_DIVISOR = 4;
+
+  /** The source of a load: the {@code image} of a slot, or else a {@code location}. */
+  private record Source(
+      Catalog catalog, @Nullable EventImage image, Catalog.@Nullable Location location) {}
+
+  private final EventTable residentEvents = new EventTable();
+  private final SeatLayouts layouts = new SeatLayouts();
+  private final ExpirySchedule schedule = new ExpirySchedule();
+  private final EventTotals totals = new EventTotals();
+
+  /** Only the owner uses it. */
+  private long captureCount;
+
+  private Catalog catalog = Catalog.EMPTY;
+  private final NavigableMap<String, EventSlot> slots = new TreeMap<>();
+  private final Map<String, EventSlot> changedSlots = new HashMap<>();
+
+  /** The resident events, in the order in which the CLOCK algorithm examines them. */
+  private final SequencedSet<EventSlot> evictionOrder = new LinkedHashSet<>();
+
+  private final Set<String> damagedIds = new TreeSet<>();
+  private long unsavedBytes;
+
+  // Threads read these without the lock.
+  private volatile long limitBytes = Long.MAX_VALUE;
+  private volatile long evictedBytes;
+  private volatile boolean paging;
+  private volatile boolean snapshotNeeded;
+  private volatile boolean hasDamage;
+
+  SeatLayouts getLayouts() {
+    return layouts;
+  }
+
+  ExpirySchedule getSchedule() {
+    return schedule;
+  }
+
+  EventTotals getTotals() {
+    return totals;
+  }
+
+  /** Returns the event, or null if none exists. It blocks to load one that is not resident. */
+  @Nullable Event findEvent(String eventId) {
+    Event event = residentEvents.findEvent(eventId);
+    if (event != null) {
+      event.markUsed();
+      return event;
+    }
+    try {
+      return loadEvent(eventId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Adds {@code event}, whose id is absent, and whose layout has been acquired. */
+  synchronized void addEvent(Event event) {
+    EventSlot slot = slots.computeIfAbsent(event.getId(), EventSlot::new);
+    makeResident(slot, new EventSlot.Resident(event, new EventImage.PartTable()));
+    totals.addEvent(new EventEntry.Summary(event), 1);
+    markChanged(event);
+  }
+
+  /** Must precede each change of {@code event}. */
+  void markChanged(Event event) {
+    if (event.markChangedAfter(captureCount)) {
+      startImage(event.getId());
+    }
+  }
+
+  /** Deletes {@code event}, for which {@link #markChanged} has been called. */
+  synchronized void removeEvent(Event event) {
+    EventSlot slot = getSlot(event.getId());
+    totals.addEvent(new EventEntry.Summary(event), -1);
+    removeResident(slot, event);
+    slot.image = null;
+    if (!paging) {
+      removeSlot(slot);
+    }
+  }
+
+  /** Returns up to {@code count} events whose id follows {@code afterEventId}, in order. */
+  synchronized List<EventListing> listEvents(String afterEventId, int count) {
+    NavigableMap<String, EventListing> listings = new TreeMap<>();
+    catalog
+        .streamEntries(afterEventId)
+        .filter(entry -> !isDeleted(entry.getEventId()))
+        .limit(count)
+        .forEach(entry -> listings.put(entry.getEventId(), entry.summary().listing()));
+    int slotCount = 0;
+    for (EventSlot slot : slots.tailMap(afterEventId, false).values()) {
+      if (slot.resident != null) {
+        listings.put(slot.eventId, new EventEntry.Summary(slot.resident.event()).listing());
+      } else if (slot.image != null) {
+        listings.put(slot.eventId, slot.image.getEntry().summary().listing());
+      }
+      if (slot.image != null && ++slotCount == count) {
+        break;
+      }
+    }
+    return listings.values().stream().limit(count).toList();
+  }
+
+  private boolean isDeleted(String eventId) {
+    EventSlot slot = slots.get(eventId);
+    return slot != null && slot.image == null;
+  }
+
+  /** Captures all events, and visits only those that have changed since the stored snapshot. */
+  synchronized Snapshot captureSnapshot(long appliedIndex) {
+    captureCount++;
+    List<InventoryCapture.Change> changes = new ArrayList<>(changedSlots.size());
+    for (EventSlot slot : changedSlots.values()) {
+      changes.add(new InventoryCapture.Change(slot.eventId, slot.image));
+    }
+    InventoryCapture capture = new InventoryCapture(this, appliedIndex, catalog, changes);
+    return paging ? capture : Snapshot.concatenateParts(capture::getParts);
+  }
+
+  /** Starts from a stored snapshot, whose events have been added to the totals. */
+  synchronized void openCatalog(List<CatalogPage> pages, StoredBytes events, boolean outdated) {
+    setCatalog(pages, events);
+    evictedBytes = totals.getModelledBytes();
+    paging = true;
+    snapshotNeeded = outdated;
+  }
+
+  /** Switches from {@code previous} to the stored snapshot that applies {@code changes} to it. */
+  void switchCatalog(
+      Catalog previous,
+      List<InventoryCapture.Change> changes,
+      List<CatalogPage> pages,
+      StoredBytes events) {
+    List<EventSlot> kept;
+    synchronized (this) {
+      if (!previous.equals(catalog)) {
+        throw new IllegalStateException("another snapshot was saved after this one's capture");
+      }
+      setCatalog(pages, events);
+      for (InventoryCapture.Change change : changes) {
+        EventSlot slot = getSlot(change.eventId());
+        slot.storedImage = change.image();
+        if (Objects.equals(slot.image, change.image())) {
+          changedSlots.remove(slot.eventId);
+          if (slot.resident == null) {
+            removeSlot(slot);
+          }
+        }
+      }
+      kept = new ArrayList<>(slots.values());
+      unsavedBytes = 0;
+      snapshotNeeded = false;
+    }
+    kept.forEach(this::locateStoredParts);
+  }
+
+  private synchronized void locateStoredParts(EventSlot slot) {
+    if (slot.storedImage != null) {
+      EventPart.locateParts(
+          slot.storedImage.getParts(),
+          Objects.requireNonNull(catalog.findEvent(slot.eventId)).bytes());
+    }
+  }
+
+  private void setCatalog(List<CatalogPage> pages, StoredBytes events) {
+    Catalog next = new Catalog(pages, events);
+    catalog = next;
+    events.setDamageListener((offset, length) -> recordDamagedRange(next, offset, offset + length));
+  }
+
+  void setResidentLimit(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    paging = true;
+  }
+
+  /** Other threads than the owner get an estimate. */
+  long getResidentBytes() {
+    return totals.getModelledBytes() - evictedBytes + totals.getIndexBytes();
+  }
+
+  boolean hasRoom() {
+    return getResidentBytes() - limitBytes < limitBytes / PREFETCH_LIMIT_DIVISOR;
+  }
+
+  boolean isFullyResident() {
+    return evictedBytes == 0;
+  }
+
+  boolean isScopeResident(long scope) {
+    return isFullyResident() || residentEvents.containsScope(scope);
+  }
+
+  synchronized boolean needsLoad(String eventId) {
+    return findSource(eventId) != null;
+  }
+
+  boolean needsSnapshot() {
+    return snapshotNeeded;
+  }
+
+  /** Makes the event resident and returns it, or returns null if none exists. */
+  @Nullable Event loadEvent(String eventId) throws IOException {
+    while (true) {
+      Source source;
+      synchronized (this) {
+        source = findSource(eventId);
+        if (source == null) {
+          return residentEvents.findEvent(eventId);
+        }
+      }
+      try {
+        Event event = adoptEvent(source, readEvent(source));
+        if (event != null) {
+          return event;
+        }
+      } catch (IOException e) {
+        synchronized (this) {
+          // Otherwise a later snapshot may have replaced the files.
+          if (source.catalog().equals(catalog)) {
+            recordDamage(eventId);
+            throw new IOException("event " + eventId + " cannot be loaded: " + e.getMessage(), e);
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns null if the event is resident or does not exist. */
+  private @Nullable Source findSource(String eventId) {
+    EventSlot slot = slots.get(eventId);
+    if (slot != null) {
+      return slot.resident != null || slot.image == null
+          ? null
+          : new Source(catalog, slot.image, null);
+    }
+    Catalog.Location location = catalog.findEvent(eventId);
+    return location == null ? null : new Source(catalog, null, location);
+  }
+
+  private EventReader.Parsed readEvent(Source source) throws IOException {
+    if (source.location() != null) {
+      return parseEvent(source.location().bytes().openStream(), source.location().entry());
+    }
+    EventImage image = Objects.requireNonNull(source.image());
+    return parseEvent(new PartsInput(image.getParts()), image.getEntry());
+  }
+
+  private EventReader.Parsed parseEvent(InputStream input, EventEntry expected) throws IOException {
+    try (input) {
+      EventReader.Parsed parsed = new EventReader(input).readEvent(layouts, schedule);
+      if (!parsed.computeEntry().equals(expected)) {
+        layouts.releaseLayout(parsed.event().getSeats().getLayout());
+        throw new IOException("its bytes are " + parsed.computeEntry() + ", expected " + expected);
+      }
+      return parsed;
+    } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
+      throw new IOException("its bytes are malformed: " + malformed.getMessage(), malformed);
+    }
+  }
+
+  /** Returns null, and discards {@code parsed}, if the event may have changed during the load. */
+  private synchronized @Nullable Event adoptEvent(Source source, EventReader.Parsed parsed) {
+    Event event = parsed.event();
+    Source present = findSource(event.getId());
+    if (present == null || !getVersion(present).equals(getVersion(source))) {
+      layouts.releaseLayout(event.getSeats().getLayout());
+      return null;
+    }
+    EventSlot slot = slots.computeIfAbsent(event.getId(), EventSlot::new);
+    if (present.location() != null) {
+      EventPart.locateParts(parsed.parts(), present.location().bytes());
+      slot.image = new EventImage(present.location().entry().summary(), parsed.parts());
+      slot.storedImage = slot.image;
+    }
+    EventImage.PartTable table = new EventImage.PartTable();
+    table.setParts(parsed.objects(), Objects.requireNonNull(slot.image).getParts());
+    makeResident(slot, new EventSlot.Resident(event, table));
+    evictedBytes -= Objects.requireNonNull(slot.image).getEntry().summary().modelledBytes();
+    return event;
+  }
+
+  /** Returns an object that each change of the event replaces. */
+  private static Object getVersion(Source source) {
+    return source.location() == null
+        ? Objects.requireNonNull(source.image())
+        : source.location().page();
+  }
+
+  /** Rewrites the damaged events that are resident, and evicts down to the limit. */
+  void evictEvents() {
+    if (hasDamage) {
+      rewriteDamagedEvents();
+    }
+    while (getResidentBytes() > limitBytes) {
+      EventSlot victim = selectVictim();
+      if (victim == null) {
+        return;
+      }
+      // Only the owner changes the image of a resident event. Checksums need no lock.
+      EventImage image = Objects.requireNonNull(victim.image);
+      evictEvent(victim, image.getEntry(), image.getParts());
+    }
+  }
+
+  /** The last resident event stays, as it may alone exceed the limit, unless the limit is 0. */
+  private synchronized @Nullable EventSlot selectVictim() {
+    int keptCount = limitBytes == 0 ? 0 : 1;
+    for (int remaining = evictionOrder.size(); evictionOrder.size() > keptCount; remaining--) {
+      EventSlot slot = evictionOrder.getFirst();
+      if (!Objects.requireNonNull(slot.resident).event().takeUsedMark() || remaining == 0) {
+        return slot;
+      }
+      evictionOrder.addLast(slot);
+    }
+    return null;
+  }
+
+  private synchronized void evictEvent(EventSlot slot, EventEntry entry, List<EventPart> parts) {
+    evictedBytes += entry.summary().modelledBytes();
+    removeResident(slot, Objects.requireNonNull(slot.resident).event());
+    if (!changedSlots.containsKey(slot.eventId)) {
+      removeSlot(slot);
+      return;
+    }
+    for (EventPart part : parts) {
+      unsavedBytes += PART_OVERHEAD_BYTES + (part.isStored() ? 0 : part.getLength());
+    }
+    if (unsavedBytes > Math.max(MIN_UNSAVED_LIMIT_BYTES, limitBytes / UNSAVED_LIMIT_DIVISOR)) {
+      snapshotNeeded = true;
+    }
+  }
+
+  /** The next snapshot writes damaged bytes outside the events from memory. */
+  private synchronized void recordDamagedRange(Catalog damaged, long from, long to) {
+    if (damaged.equals(catalog)) {
+      List<String> eventIds = catalog.findEventIdsIn(from, to);
+      eventIds.forEach(this::recordDamage);
+      snapshotNeeded |= eventIds.isEmpty();
+    }
+  }
+
+  private void recordDamage(String eventId) {
+    damagedIds.add(eventId);
+    hasDamage = true;
+  }
+
+  private synchronized void rewriteDamagedEvents() {
+    for (String eventId : List.copyOf(damagedIds)) {
+      EventSlot slot = slots.get(eventId);
+      if (slot != null && slot.resident != null) {
+        slot.resident = new EventSlot.Resident(slot.resident.event(), new EventImage.PartTable());
+        startImage(eventId);
+        finishRepair(eventId);
+      }
+    }
+  }
+
+  List<StoredUnit> listDamagedUnits() {
+    if (!hasDamage) {
+      return List.of();
+    }
+    synchronized (this) {
+      damagedIds.removeIf(eventId -> catalog.findEvent(eventId) == null);
+      hasDamage = !damagedIds.isEmpty();
+      return damagedIds.stream()
+          .filter(this::needsLoad)
+          .map(eventId -> Objects.requireNonNull(catalog.findEvent(eventId)).entry().getUnit())
+          .toList();
+    }
+  }
+
+  /** Without a match, a snapshot lets the stored bytes catch up with those of the requester. */
+  synchronized Optional<StoredBytes> findStoredBytes(StoredUnit unit) {
+    Catalog.Location location = catalog.findEvent(unit.name());
+    if (location != null && location.entry().getUnit().equals(unit)) {
+      return Optional.of(location.bytes());
+    }
+    if (changedSlots.containsKey(unit.name())) {
+      snapshotNeeded = true;
+    }
+    return Optional.empty();
+  }
+
+  void repairEvent(StoredUnit unit, InputStream content) throws IOException {
+    Catalog.Location location;
+    synchronized (this) {
+      location = catalog.findEvent(unit.name());
+    }
+    if (location == null || !location.entry().getUnit().equals(unit)) {
+      throw new IOException(unit + " is not the stored version");
+    }
+    EventReader.Parsed parsed = parseEvent(content, location.entry());
+    layouts.releaseLayout(parsed.event().getSeats().getLayout());
+    replaceStoredParts(
+        location.entry(), parsed.objects().stream().map(EventPart::measurePart).toList());
+  }
+
+  /**
+   * New parts replace the stored ones, because a snapshot that is being written still refers to
+   * those, and will locate them in the damaged file again.
+   */
+  private synchronized void replaceStoredParts(EventEntry entry, List<EventPart> intactParts) {
+    String eventId = entry.getEventId();
+    Catalog.Location location = catalog.findEvent(eventId);
+    if (!needsLoad(eventId) || location == null || !location.entry().equals(entry)) {
+      return;
+    }
+    EventSlot slot = slots.computeIfAbsent(eventId, EventSlot::new);
+    if (slot.image == null) {
+      slot.image = new EventImage(entry.summary(), intactParts);
+    } else if (slot.storedImage != null) {
+      Map<EventPart, EventPart> replacements = new HashMap<>();
+      for (EventPart stored : slot.storedImage.getParts()) {
+        replacements.put(stored, intactParts.get(replacements.size()));
+      }
+      slot.image =
+          new EventImage(
+              slot.image.getEntry().summary(),
+              slot.image.getParts().stream()
+                  .map(part -> replacements.getOrDefault(part, part))
+                  .toList());
+    }
+    changedSlots.put(eventId, slot);
+    finishRepair(eventId);
+  }
+
+  private void finishRepair(String eventId) {
+    damagedIds.remove(eventId);
+    hasDamage = !damagedIds.isEmpty();
+    snapshotNeeded = true;
+  }
+
+  private synchronized void startImage(String eventId) {
+    EventSlot slot = getSlot(eventId);
+    if (slot.image != null) {
+      slot.image.collectParts();
+    }
+    EventSlot.Resident resident = Objects.requireNonNull(slot.resident);
+    slot.image = new EventImage(resident.event(), resident.parts());
+    changedSlots.put(eventId, slot);
+  }
+
+  private void makeResident(EventSlot slot, EventSlot.Resident resident) {
+    slot.resident = resident;
+    evictionOrder.add(slot);
+    residentEvents.addEvent(resident.event());
+  }
+
+  private void removeResident(EventSlot slot, Event event) {
+    slot.resident = null;
+    evictionOrder.remove(slot);
+    residentEvents.removeEvent(event);
+    layouts.releaseLayout(event.getSeats().getLayout());
+  }
+
+  private void removeSlot(EventSlot slot) {
+    slot.storedImage = null;
+    slots.remove(slot.eventId);
+    changedSlots.remove(slot.eventId);
+  }
+
+  private EventSlot getSlot(String eventId) {
+    return Objects.requireNonNull(slots.get(eventId), eventId);
+  }
+}

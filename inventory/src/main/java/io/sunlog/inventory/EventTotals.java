@@ -1,0 +1,43 @@
+package io.sunlog.inventory;
+
+/** Sums over all events, resident or not. Only the thread that applies commands changes them. */
+final class EventTotals {
+  private int eventCount;
+  private long seatCount;
+  private long modelledBytes;
+  private long indexBytes;
+
+  /** {@code sign} is 1 to add the event, and -1 to remove it. */
+  void addEvent(EventEntry.Summary event, int sign) {
+    eventCount += sign;
+    seatCount += (long) sign * event.listing().seatCount();
+    indexBytes += (long) sign * (MemoryModel.CATALOG_BYTES + event.listing().eventId().length());
+    addChange(sign * event.modelledBytes(), sign * event.holdCount());
+  }
+
+  void addChange(long addedBytes, int addedHoldCount) {
+    modelledBytes += addedBytes;
+    indexBytes += (long) MemoryModel.SCHEDULED_HOLD_BYTES * addedHoldCount;
+  }
+
+  void addSeats(int addedCount) {
+    seatCount += addedCount;
+  }
+
+  int getEventCount() {
+    return eventCount;
+  }
+
+  long getSeatCount() {
+    return seatCount;
+  }
+
+  long getModelledBytes() {
+    return modelledBytes;
+  }
+
+  /** Returns the modelled size of the catalog and the expiry schedule, which are never evicted. */
+  long getIndexBytes() {
+    return indexBytes;
+  }
+}

@@ -1,0 +1,61 @@
+package io.sunlog.node.storage;
+
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Collections;
+import java.util.List;
+
+/** Executes the requests for a paged state's units. A failed read is damage, and stops nothing. */
+final class UnitRequests {
+  private UnitRequests() {}
+
+  static DiskEvent loadUnits(DiskRequest.LoadUnits request) {
+    try {
+      for (String unit : request.units()) {
+        if (!request.optional() || request.pager().hasRoom()) {
+          request.pager().loadUnit(unit);
+        }
+      }
+      return new DiskEvent.UnitsLoaded(request, null);
+    } catch (IOException e) {
+      return new DiskEvent.UnitsLoaded(request, String.valueOf(e.getMessage()));
+    }
+  }
+
+  static DiskEvent readChunk(DiskRequest.ReadUnitChunk request) {
+    try (InputStream input = request.bytes().openStream()) {
+      return new DiskEvent.UnitChunkRead(request, input.readAllBytes());
+    } catch (IOException _) {
+      return new DiskEvent.UnitChunkRead(request, new byte[0]);
+    }
+  }
+
+  static DiskEvent repairUnit(DiskRequest.RepairUnit request) {
+    List<ByteArrayInputStream> chunks =
+        request.chunks().stream().map(ByteArrayInputStream::new).toList();
+    try {
+      request
+          .pager()
+          .repairUnit(request.unit(), new SequenceInputStream(Collections.enumeration(chunks)));
+      return new DiskEvent.UnitRepaired(true);
+    } catch (IOException _) {
+      return new DiskEvent.UnitRepaired(false);
+    }
+  }
+
+  /** Throws, and so stops the replica, unless the unit has become readable. */
+  static void rejectSnapshot(DiskRequest.RejectSnapshot request, SnapshotStore snapshots)
+      throws IOException {
+    try {
+      request.pager().loadUnit(request.unit());
+    } catch (IOException e) {
+      snapshots.requireFullVerification();
+      throw new IOException(
+          e.getMessage() + "; no peer has that version, so a restart fetches the whole state", e);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package io.sunlog.simulator.disk;
+
+import static io.sunlog.simulator.disk.StorageFixture.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.Snapshotter;
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.BatchExecutor;
+import io.sunlog.core.execution.machine.StateLoader;
+import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.context.Effects;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.context.ReplicaOptions;
+import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.inventory.Section;
+import io.sunlog.statemachine.Pager;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An install that races with a replica's own snapshots deletes no file that a state still reads.
+ */
+class PagedInstallTest {
+  /** The parts of a replica that apply entries and keep snapshots. */
+  private static final class PartialReplica implements Effects {
+    private final ArrayDeque<DiskRequest> requests = new ArrayDeque<>();
+    private final StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT);
+    private final List<Long> savedIndexes = new ArrayList<>();
+    private final StorageFixture storage;
+    private final LocalState local;
+    private final Applier applier;
+    private final Snapshotter snapshotter;
+
+    PartialReplica() throws IOException {
+      storage = new StorageFixture(new MemoryFileSystem(1), createOptions(4096), loader);
+      Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
+      ReplicaContext context =
+          new ReplicaContext(
+              new ReplicaOptions(
+                  membership, 0, 1, TuningPolicy.AUTOMATIC_WITH_LEASES, Limits.DEFAULT),
+              new SplittableRandom(1),
+              this,
+              new ClockReading(0, 0));
+      AppliedState state = loader.createEmptyState(membership);
+      local = LocalState.recover(context, storage.recovered, state.getPrefix());
+      local.terms().observeTerm(1);
+      applier =
+          new Applier(
+              context,
+              local,
+              state,
+              loader.createEmptyStateMachine(),
+              BatchExecutor.NONE,
+              new Applier.Listener() {});
+      snapshotter = new Snapshotter(context, local, applier, null);
+    }
+
+    /** The entry at index N creates the event eN. */
+    void applyThrough(long lastIndex) {
+      for (long index = local.log().getLastIndex() + 1; index <= lastIndex; index++) {
+        Command command =
+            new Command.CreateEvent("e" + index, List.of(new Section("a", 9, 0)), 0, true);
+        local
+            .log()
+            .appendReceived(
+                LogEntry.create(
+                    index,
+                    1,
+                    0,
+                    new Payload.ScheduledCommand(CommandCodec.encodeCommand(command))));
+      }
+      local.log().commitThrough(lastIndex);
+      applier.applyCommitted();
+    }
+
+    void captureSnapshot() {
+      snapshotter.requestSnapshot();
+      snapshotter.saveSnapshotIfDue();
+      applier.executeQueuedWork();
+    }
+
+    /** Executes the disk requests, and those that follow from them. */
+    void runDisk() throws IOException {
+      for (local.disk().flush(0); !requests.isEmpty(); local.disk().flush(0)) {
+        switch (storage.execute(requests.removeFirst())) {
+          case DiskEvent.Written written -> local.disk().completeWrites(written.sequence());
+          case DiskEvent.FeedAppended appended ->
+              local.disk().getFeed().completeWrites(appended.lastIndex());
+          case DiskEvent.SnapshotSaved saved -> {
+            savedIndexes.add(saved.snapshot().position().index());
+            snapshotter.completeSave(saved, Set.of(), Long.MAX_VALUE);
+          }
+          case null, default -> {}
+        }
+        snapshotter.saveSnapshotIfDue();
+        applier.executeQueuedWork();
+      }
+    }
+
+    void saveSnapshotAt(long index) throws IOException {
+      applyThrough(index);
+      captureSnapshot();
+      runDisk();
+      assertThat(snapshotter.getLatestSnapshot().position().index()).isEqualTo(index);
+    }
+
+    void installSnapshotAt(long index) throws IOException {
+      PartialReplica peer = new PartialReplica();
+      peer.saveSnapshotAt(index);
+      SnapshotDescriptor snapshot = peer.snapshotter.getLatestSnapshot();
+      storage.execute(
+          new DiskRequest.WriteSnapshotChunk(0, peer.storage.readChunk(snapshot, 0, 1 << 20)));
+      assertThat(storage.installSnapshot(snapshot)).isTrue();
+      AppliedState state = loader.takeState(snapshot);
+      applier.installState(state);
+      snapshotter.completeInstall(snapshot, state.equals(applier.getState()));
+    }
+
+    void assertFirstEventLoads() {
+      Pager pager = applier.getLoads().getPager();
+      pager.setResidentLimit(0);
+      pager.evictUnits();
+      long evictedBytes = pager.getResidentBytes();
+      assertThatCode(() -> pager.loadUnit("e1")).doesNotThrowAnyException();
+      assertThat(pager.getResidentBytes()).isGreaterThan(evictedBytes);
+    }
+
+    @Override
+    public void sendMessage(int recipients, Message message) {}
+
+    @Override
+    public void submitDiskRequest(DiskRequest request) {
+      requests.addLast(request);
+    }
+
+    @Override
+    public void reportEvent(ProtocolEvent event, String detail) {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 20})
+  void outdatedInstallKeepsTheFilesOfThePresentState(long installedIndex) throws IOException {
+    PartialReplica replica = new PartialReplica();
+    replica.saveSnapshotAt(10);
+    replica.applyThrough(30);
+
+    replica.installSnapshotAt(installedIndex);
+    replica.runDisk();
+
+    replica.assertFirstEventLoads();
+    replica.saveSnapshotAt(40);
+    replica.assertFirstEventLoads();
+  }
+
+  @Test
+  void installDropsAnUnsavedCaptureOfTheFormerState() throws IOException {
+    PartialReplica replica = new PartialReplica();
+    replica.saveSnapshotAt(10);
+    replica.applyThrough(20);
+    replica.captureSnapshot();
+
+    replica.installSnapshotAt(30);
+    replica.runDisk();
+
+    assertThat(replica.savedIndexes).containsExactly(10L);
+    replica.assertFirstEventLoads();
+  }
+}

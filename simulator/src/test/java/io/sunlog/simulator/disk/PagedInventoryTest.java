@@ -1,0 +1,507 @@
+package io.sunlog.simulator.disk;
+
+import static io.sunlog.simulator.disk.StorageFixture.createOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.SnapshotReader;
+import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.inventory.Query;
+import io.sunlog.inventory.QueryCodec;
+import io.sunlog.inventory.ReservationKind;
+import io.sunlog.inventory.SeatSelection;
+import io.sunlog.inventory.Section;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.ForwardingFileSystem;
+import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StoredBytes;
+import io.sunlog.statemachine.StoredUnit;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An inventory that is paged from storage behaves as one that stays in memory. */
+class PagedInventoryTest implements SnapshotReader {
+  private static final int EVENT_COUNT = 100;
+  private static final String FIRST_DATA_FILE = "snapshot-data-0000000000000000001";
+
+  private final StateMachine reference = new InventoryFactory().createEmpty();
+  private final List<byte[]> log = new ArrayList<>();
+  private final List<byte[]> results = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(1);
+  private MemoryFileSystem disk = new MemoryFileSystem(1);
+  private StorageFixture fixture;
+  private StateMachine inventory;
+  private Pager pager;
+  private long readBytes;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("paging.seeds", 12));
+  }
+
+  @Override
+  public void readFrom(DataInputStream input) {
+    throw new AssertionError("a paged state is opened, not read");
+  }
+
+  @Override
+  public void readFrom(DataInputStream input, Supplier<StoredBytes> remainder) throws IOException {
+    inventory = new InventoryFactory().openSnapshot(remainder.get());
+  }
+
+  @Override
+  public boolean isPaged() {
+    return true;
+  }
+
+  @Override
+  public List<Snapshot> getRestoredParts() {
+    return inventory.captureSnapshot().getParts();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void evictionsCrashesAndFullDisksChangeNoResult(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    disk = new MemoryFileSystem(seed);
+    startReplica(disk);
+    for (int round = 0; round < 40; round++) {
+      pager.setResidentLimit(random.nextInt(3) * random.nextLong(200_000));
+      runOperations(1 + random.nextInt(150));
+      long index = log.size();
+      byte[] expected = writeSnapshot(reference.captureSnapshot());
+      Snapshot capture = inventory.captureSnapshot();
+      runOperations(random.nextInt(60));
+      assertThat(writeSnapshot(inventory.captureSnapshot()))
+          .isEqualTo(writeSnapshot(reference.captureSnapshot()));
+      assertThat(writeSnapshot(capture)).isEqualTo(expected);
+      saveWithRandomFault(index, capture);
+    }
+    assertSameState();
+  }
+
+  @Test
+  void concurrentLoadsQueriesAndSnapshotsChangeNoResult(@TempDir Path directory) throws Exception {
+    startReplica(LocalFileSystem.open(directory));
+    fillEvents(20);
+    pager.setResidentLimit(50_000);
+    // No later command names this event, so any thread may query it.
+    applyCommand(new Command.CreateEvent("e50-idle", List.of(new Section("a", 9, 0)), 0, true));
+    byte[] query = QueryCodec.encodeQuery(new Query.GetEvent("e50-idle"));
+    byte[] expected = reference.executeQuery(query);
+    AtomicBoolean stopped = new AtomicBoolean();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      SplittableRandom loaderRandom = random.split();
+      Future<?> loader =
+          threads.submit(
+              () -> {
+                while (!stopped.get()) {
+                  pager.loadUnit("e" + loaderRandom.nextInt(EVENT_COUNT));
+                  assertThat(inventory.executeQuery(query)).isEqualTo(expected);
+                }
+                return null;
+              });
+      Future<?> save = CompletableFuture.completedFuture(null);
+      try {
+        for (int round = 0; round < 30; round++) {
+          runOperations(100);
+          save.get();
+          long index = log.size();
+          Snapshot capture = inventory.captureSnapshot();
+          save = threads.submit(() -> saveSnapshot(index, capture));
+        }
+      } finally {
+        stopped.set(true);
+      }
+      loader.get();
+      save.get();
+    }
+    assertThat(pager.listDamagedUnits()).isEmpty();
+    assertSameState();
+    fixture.close();
+  }
+
+  @Test
+  void startReadsOnlyTheCatalogAndTheHolds() throws IOException {
+    startReplica(disk);
+    fillEvents(500);
+    applyCommand(
+        new Command.CreateHold("e7", "ann", new SeatSelection.BestAvailable(1, "", true), 1));
+    long sizeBytes = saveSnapshot().sizeBytes();
+
+    disk.losePower();
+    startReplica(createCountingFileSystem());
+
+    // One read of the event with the hold, and the catalog twice.
+    assertThat(readBytes).isLessThan(sizeBytes / 8);
+    assertThat(pager.getResidentBytes()).isLessThan(inventory.getModelledBytes() / 100);
+    assertThat(inventory.getDueCommands(Long.MAX_VALUE))
+        .hasSize(1)
+        .containsExactlyElementsOf(reference.getDueCommands(Long.MAX_VALUE));
+    assertSameState();
+  }
+
+  @Test
+  void writeToAnOldEventStoresOnlyItsPage() throws IOException {
+    startReplica(disk);
+    fillEvents(500);
+    saveSnapshot();
+    restartReplica();
+    pager.setResidentLimit(0);
+
+    // The first order of e0 follows its creation.
+    applyCommand(new Command.RefundOrder("e0", "buyer-0", 2));
+    assertThat(pager.findQueryLoads(encodeEventQuery("e0"))).containsExactly("e0");
+    var saved = fixture.saveSnapshot(new LogPosition(1, log.size()), inventory.captureSnapshot());
+
+    long eventBytes = saved.snapshot().sizeBytes() / EVENT_COUNT;
+    assertThat(saved.changedBytes()).isBetween(eventBytes / 5, eventBytes / 2);
+    assertSameState();
+  }
+
+  @Test
+  void changingEveryEventKeepsTheLimitAndRequestsASnapshot() throws IOException {
+    startReplica(disk);
+    pager.setResidentLimit(100_000);
+    fillEvents(600);
+
+    assertThat(pager.getResidentBytes()).isLessThanOrEqualTo(100_000);
+    assertThat(inventory.getModelledBytes()).isGreaterThan(3_000_000);
+    assertThat(pager.needsSnapshot()).isTrue();
+    saveSnapshot();
+    assertThat(pager.needsSnapshot()).isFalse();
+  }
+
+  @Test
+  void diskUseStaysWithinTwiceTheContentWhileEventsAreDeleted() throws IOException {
+    startReplica(disk);
+    fillEvents(50);
+    pager.setResidentLimit(0);
+    for (int event = 0; event < EVENT_COUNT; event++) {
+      applyCommand(new Command.DeleteEvent("e" + event * 37 % EVENT_COUNT, true));
+      assertThat(2 * saveSnapshot().sizeBytes() + 4000).isGreaterThan(disk.getUsedBytes());
+    }
+  }
+
+  @Test
+  void pinnedCaptureOutlivesItsFiles() throws IOException {
+    startReplica(disk);
+    fillEvents(5);
+    saveSnapshot();
+    byte[] expected = writeSnapshot(reference.captureSnapshot());
+    Runnable unpin = fixture.storage.pinSnapshotData();
+    Snapshot capture = inventory.captureSnapshot();
+    for (int event = 0; event < EVENT_COUNT; event++) {
+      applyCommand(new Command.DeleteEvent("e" + event, true));
+    }
+    saveSnapshot();
+
+    assertThat(writeSnapshot(capture)).isEqualTo(expected);
+    unpin.run();
+    fixture.deleteSnapshots(log.size());
+    assertThat(disk.listFiles()).doesNotContain(FIRST_DATA_FILE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void damageIsNeverAnAnswerAndIntactBytesRepairIt(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    PagedInventoryTest peer = new PagedInventoryTest();
+    peer.log.addAll(log);
+    peer.startReplica(disk.copy());
+    pager.setResidentLimit(0);
+    for (int event = seed % 2 * EVENT_COUNT; event < EVENT_COUNT; event++) {
+      applyCommand(new Command.SetOnSale("e" + event, false));
+    }
+    pager.evictUnits();
+    int offset = random.nextInt(2000, disk.getFileSize(FIRST_DATA_FILE) / 2);
+    if (seed % 3 == 0) {
+      disk.setUnreadableRange(FIRST_DATA_FILE, offset, 1);
+    } else {
+      disk.flipBit(FIRST_DATA_FILE, offset, random.nextInt(8));
+    }
+
+    assertThat(countFailingQueries()).isBetween(1L, 4L);
+    for (StoredUnit unit : pager.listDamagedUnits()) {
+      byte[] intact = writeSnapshot(peer.pager.findStoredBytes(unit).orElseThrow());
+      byte[] altered = intact.clone();
+      altered[random.nextInt(altered.length)] ^= 1;
+      assertThatThrownBy(() -> pager.repairUnit(unit, new ByteArrayInputStream(altered)))
+          .isInstanceOf(IOException.class);
+      pager.repairUnit(unit, new ByteArrayInputStream(intact));
+    }
+    assertThat(countFailingQueries()).isZero();
+    assertThat(pager.needsSnapshot()).isTrue();
+
+    for (int round = 0; round < 2; round++) {
+      applyCommand(new Command.AppendRecord(new byte[1]));
+      saveSnapshot();
+    }
+    assertThat(disk.listFiles()).doesNotContain(FIRST_DATA_FILE);
+    restartReplica();
+    assertSameState();
+  }
+
+  @Test
+  void scrubFindsDamageAndAResidentEventIsWrittenAgainFromMemory() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    disk.flipBit(FIRST_DATA_FILE, 5000, 0);
+
+    for (int round = 0; round < 2; round++) {
+      applyCommand(new Command.AppendRecord(new byte[1]));
+      saveSnapshot();
+    }
+
+    assertThat(disk.listFiles()).doesNotContain(FIRST_DATA_FILE);
+    restartReplica();
+    assertSameState();
+  }
+
+  @Test
+  void damagedCatalogIsDamageOfTheDirectory() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    disk.flipBit(FIRST_DATA_FILE, disk.getFileSize(FIRST_DATA_FILE) - 1500, 0);
+
+    restartReplica();
+
+    assertThat(fixture.recovered.damage()).contains(FIRST_DATA_FILE + " is corrupt");
+    assertThat(fixture.recovered.snapshot()).isNull();
+  }
+
+  @Test
+  void rejectedSnapshotIsDamageAtEveryLaterStart() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    disk.flipBit(FIRST_DATA_FILE, 5000, 0);
+    restartReplica();
+    assertThat(fixture.recovered.damage()).isNull();
+    assertThat(countFailingQueries()).isPositive();
+    var request = new DiskRequest.RejectSnapshot(pager, pager.listDamagedUnits().getFirst().name());
+
+    assertThatThrownBy(() -> fixture.execute(request)).hasMessageContaining("no peer has");
+
+    for (int start = 0; start < 2; start++) {
+      restartReplica();
+      assertThat(fixture.recovered.damage()).contains(FIRST_DATA_FILE + " is corrupt");
+      assertThat(fixture.recovered.snapshot()).isNull();
+    }
+  }
+
+  private void saveWithRandomFault(long index, Snapshot capture) throws IOException {
+    int fault = random.nextInt(8);
+    if (fault == 0) {
+      disk.setCapacity(disk.getUsedBytes() + random.nextInt(3000));
+    } else if (fault <= 2) {
+      disk.scheduleCrash(random.nextInt(25));
+    }
+    try {
+      saveSnapshot(index, capture);
+    } catch (IOException e) {
+      assertThat(fault).as(e.toString()).isLessThanOrEqualTo(2);
+    }
+    if (fault <= 3) {
+      disk.setCapacity(Long.MAX_VALUE);
+      if (fault == 1) {
+        disk.killProcess();
+      } else {
+        disk.losePower();
+      }
+      startReplica(disk);
+      assertThat(fixture.recovered.damage()).isNull();
+    }
+  }
+
+  private void restartReplica() throws IOException {
+    disk.losePower();
+    startReplica(disk);
+  }
+
+  /** Opens the newest snapshot, and replays the commands after it. */
+  private void startReplica(FileSystem fileSystem) throws IOException {
+    inventory = new InventoryFactory().createEmpty();
+    fixture = new StorageFixture(fileSystem, createOptions(64), this);
+    pager = inventory.getPager().orElseThrow();
+    pager.setResidentLimit(Long.MAX_VALUE);
+    inventory.enableVersion(inventory.getVersion());
+    reference.enableVersion(reference.getVersion());
+    SnapshotDescriptor snapshot = fixture.recovered.snapshot();
+    for (int index = snapshot == null ? 0 : (int) snapshot.position().index();
+        index < log.size();
+        index++) {
+      assertThat(inventory.apply(index + 1, computeTime(index + 1), log.get(index)))
+          .isEqualTo(results.get(index));
+    }
+  }
+
+  private static long computeTime(long index) {
+    return 10 * index;
+  }
+
+  private void fillEvents(int orderCount) {
+    for (int event = 0; event < EVENT_COUNT; event++) {
+      String eventId = "e" + event;
+      applyCommand(new Command.CreateEvent(eventId, List.of(new Section("a", 2000, 0)), 0, true));
+      for (int order = 0; order < orderCount; order++) {
+        applyCommand(
+            new Command.CreateOrder(
+                eventId, "buyer-" + order, new SeatSelection.BestAvailable(2, "", true), "paid"));
+      }
+    }
+  }
+
+  private void runOperations(int count) {
+    for (int step = 0; step < count; step++) {
+      applyCommand(generateCommand());
+      List<byte[]> due = reference.getDueCommands(computeTime(log.size()));
+      assertThat(inventory.getDueCommands(computeTime(log.size()))).containsExactlyElementsOf(due);
+      due.forEach(this::applyCommand);
+      byte[] query = QueryCodec.encodeQuery(generateQuery());
+      assertThat(inventory.executeQuery(query)).isEqualTo(reference.executeQuery(query));
+    }
+  }
+
+  /** Half of the operations are on three events, which so get several pages. */
+  private String pickEvent() {
+    return "e" + random.nextInt(random.nextBoolean() ? 3 : EVENT_COUNT);
+  }
+
+  private Command generateCommand() {
+    String eventId = pickEvent();
+    String buyer = "b" + random.nextInt(2);
+    long id = Math.max(1, log.size() - random.nextInt(random.nextBoolean() ? 30 : 3000));
+    var selection = new SeatSelection.BestAvailable(1 + random.nextInt(3), "", true);
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2 -> new Command.CreateEvent(eventId, List.of(new Section("a", 900, 0)), 0, true);
+      case 3 -> new Command.DeleteEvent(eventId, eventId.length() > 2);
+      case 4 -> new Command.SetOnSale(eventId, random.nextInt(5) > 0);
+      case 5, 6 -> new Command.CreateHold(eventId, buyer, selection, 1 + random.nextInt(5));
+      case 7, 8 -> new Command.PurchaseHold(eventId, buyer, id, "");
+      case 9, 10 -> new Command.RefundOrder(eventId, buyer, id);
+      case 11 ->
+          new Command.SetBlocked(
+              eventId, random.nextBoolean(), new SeatSelection.Named(new int[] {800}), "");
+      default -> new Command.CreateOrder(eventId, buyer, selection, "p".repeat(200));
+    };
+  }
+
+  private Query generateQuery() {
+    return switch (random.nextInt(4)) {
+      case 0 ->
+          new Query.ListEvents(random.nextBoolean() ? "" : pickEvent(), 1 + random.nextInt(70));
+      case 1 -> new Query.GetEvent(pickEvent());
+      case 2 -> new Query.GetSeatRange(pickEvent(), 0, 900);
+      default -> new Query.ListReservations(pickEvent(), ReservationKind.ORDER, "b0", 0, 20);
+    };
+  }
+
+  private void applyCommand(Command command) {
+    applyCommand(CommandCodec.encodeCommand(command));
+  }
+
+  private void applyCommand(byte[] command) {
+    log.add(command);
+    results.add(reference.apply(log.size(), computeTime(log.size()), command));
+    assertThat(inventory.apply(log.size(), computeTime(log.size()), command))
+        .isEqualTo(results.getLast());
+  }
+
+  private static byte[] encodeEventQuery(String eventId) {
+    return QueryCodec.encodeQuery(new Query.GetEvent(eventId));
+  }
+
+  /** Checks the answer for each event that has one. */
+  private long countFailingQueries() {
+    long failureCount = 0;
+    for (int event = 0; event < EVENT_COUNT; event++) {
+      byte[] query =
+          QueryCodec.encodeQuery(
+              new Query.ListReservations("e" + event, ReservationKind.ORDER, "", 0, 1000));
+      try {
+        assertThat(inventory.executeQuery(query)).isEqualTo(reference.executeQuery(query));
+      } catch (UncheckedIOException _) {
+        failureCount++;
+      }
+    }
+    return failureCount;
+  }
+
+  private SnapshotDescriptor saveSnapshot() throws IOException {
+    return saveSnapshot(log.size(), inventory.captureSnapshot());
+  }
+
+  private SnapshotDescriptor saveSnapshot(long index, Snapshot capture) throws IOException {
+    SnapshotDescriptor snapshot =
+        fixture.saveSnapshot(new LogPosition(1, index), capture).snapshot();
+    fixture.deleteSnapshots(index);
+    return snapshot;
+  }
+
+  private void assertSameState() throws IOException {
+    byte[] bytes = writeSnapshot(inventory.captureSnapshot());
+    assertThat(bytes).isEqualTo(writeSnapshot(reference.captureSnapshot()));
+    assertThat(inventory.getModelledBytes()).isEqualTo(reference.getModelledBytes());
+    assertThat(countFailingQueries()).isZero();
+    new InventoryFactory().verifySnapshot(new DataInputStream(new ByteArrayInputStream(bytes)));
+  }
+
+  private static byte[] writeSnapshot(Snapshot snapshot) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    snapshot.writeTo(new DataOutputStream(bytes));
+    return bytes.toByteArray();
+  }
+
+  private FileSystem createCountingFileSystem() {
+    return new ForwardingFileSystem(disk) {
+      @Override
+      public File openFile(String name) throws IOException {
+        File file = super.openFile(name);
+        return (File)
+            Proxy.newProxyInstance(
+                File.class.getClassLoader(),
+                new Class<?>[] {File.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("read") && name.startsWith("snapshot-")) {
+                    readBytes += ((ByteBuffer) arguments[0]).remaining();
+                  }
+                  return method.invoke(file, arguments);
+                });
+      }
+    };
+  }
+}

@@ -1,0 +1,287 @@
+package io.sunlog.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.SeatState;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.state.context.ProtocolEvent;
+import io.sunlog.core.tuning.ReadStrategy;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Events that are on disk: their loads, their repair and their budget. */
+class PagedStateTest extends Scenario {
+  private static final String OLD_EVENT_ID = "last-year";
+  private static final int OLD_ORDER_COUNT = 40;
+  private static final String REASON = "memory_budget_exceeded";
+
+  PagedStateTest() {
+    builder.setLimits(SmallLimits.LIMITS);
+  }
+
+  @Test
+  void coldReadDoesNotDelayASale() {
+    startWithOldEvent();
+    readSeat(TOKYO_1, SEAT);
+    getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.QUERY_LOAD);
+    Call read = submitOldRead(TOKYO_1);
+    startLoad(TOKYO_1);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(read.isDone()).isFalse();
+    assertLoadSucceeded(ofMillis(100));
+    getReplica(TOKYO_1).repairDiskSpeed();
+    assertThat(awaitSeatState(read)).isEqualTo(SeatState.SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void eventIsLoadedBeforeItsCommandCommits() {
+    startWithOldEvent();
+    long residentBytes = getResidentBytes(TOKYO_2);
+    Call order = submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99));
+    long appliedIndex = cluster.getStatus(TOKYO_2).appliedIndex();
+
+    cluster.awaitCondition(
+        "the follower's load", () -> getReplica(TOKYO_2).getResidentBytes() > residentBytes);
+
+    assertThat(cluster.getStatus(TOKYO_2).commitIndex()).isEqualTo(appliedIndex);
+    awaitOk(order);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void leaderWhoseLoadHangsHandsOff() {
+    startWithOldEvent();
+    getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.COMMAND_LOAD);
+
+    awaitOk(submitWrite(TOKYO_2, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
+    cluster.awaitEvent(ProtocolEvent.HANDOFF_COMPLETED);
+
+    assertWritesResume(TOKYO_1);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void quorumReadOfAColdEventSeesAnAcknowledgedWrite() {
+    pinReadStrategy(ReadStrategy.QUORUM);
+    startWithOldEvent();
+    getReplica(LONDON_1).hangDiskQueue(DiskRequest.Queue.COMMAND_LOAD);
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
+
+    Call read = cluster.submitRequest(LONDON_1, InventoryRequests.getSeat(OLD_EVENT_ID, 99));
+    cluster.runFor(ofSeconds(1));
+    getReplica(LONDON_1).repairDiskSpeed();
+
+    assertThat(awaitSeatState(read)).isEqualTo(SeatState.SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void damagedEventIsFetchedFromAPeerForARead() {
+    startWithOldEvent();
+    corruptOldEvent(LONDON_1);
+
+    assertThat(awaitSeatState(submitOldRead(LONDON_1))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+
+    assertThat(getReporters(ProtocolEvent.STATE_DAMAGE_REPAIRED)).containsOnly(LONDON_1);
+    saveSnapshots();
+    int repairCount = getEvents(ProtocolEvent.STATE_DAMAGE_REPAIRED).size();
+    getReplica(LONDON_1).restartProcess();
+    cluster.awaitReady();
+    assertThat(awaitSeatState(submitOldRead(LONDON_1))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+    assertThat(getEvents(ProtocolEvent.STATE_DAMAGE_REPAIRED)).hasSize(repairCount);
+    assertThat(getEvents(ProtocolEvent.SNAPSHOT_INSTALLED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void damagedEventIsFetchedForAWriteAlthoughTheNearestPeerIsDamagedToo() {
+    startWithOldEvent();
+    corruptOldEvent(TOKYO_1);
+    corruptOldEvent(TOKYO_2);
+
+    Call order = submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "bob", 1));
+
+    assertThat(cluster.awaitCall(order).getResponse().getReason()).isEqualTo("seat_unavailable");
+    healAndCheckHistory();
+    assertThat(getReporters(ProtocolEvent.STATE_DAMAGE_REPAIRED)).containsOnly(TOKYO_1, TOKYO_2);
+    assertThat(getEvents(ProtocolEvent.SNAPSHOT_INSTALLED)).isEmpty();
+  }
+
+  @Test
+  void replicaIsRebuiltIfThePeersHaveOnlyALaterVersion() {
+    startWithOldEvent();
+    corruptOldEvent(LONDON_1);
+    network.dropMessages(envelope -> envelope.message() instanceof Message.UnitChunkRequest);
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
+    saveSnapshots();
+    assertThat(getReplica(LONDON_1).isRunning()).isTrue();
+
+    network.releaseAllRules();
+    cluster.awaitCondition("the stop", () -> !getReplica(LONDON_1).isRunning());
+
+    assertThat(getReplica(LONDON_1).getStopReason()).contains("no peer has that version");
+    healAndCheckHistory();
+    assertThat(awaitSeatState(submitOldRead(LONDON_1))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+  }
+
+  @Test
+  void damageThatAllReplicasShareDiscardsNoSnapshot() {
+    startWithOldEvent();
+    IntStream.range(0, REPLICA_COUNT).forEach(this::corruptOldEvent);
+
+    Call order = submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99));
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(order.isOk()).isFalse();
+    assertThat(cluster.getReplicas()).allMatch(replica -> replica.isRunning());
+    assertThat(getReporters(ProtocolEvent.STATE_DAMAGE_FOUND)).contains(getAllBoxedReplicas());
+  }
+
+  @Test
+  void onlySourceOfASnapshotRepairsItInsteadOfStopping() {
+    startWithOldEvent();
+    getReplica(SEOUL).wipeDisk();
+    saveSnapshots();
+    corruptOldEvent(TOKYO_1);
+    for (int peer : getReplicasExcept(TOKYO_1, SEOUL)) {
+      network.cutLink(SEOUL, peer);
+    }
+    getReplica(SEOUL).startProcess();
+    startRecordLoad(TOKYO_1, ofSeconds(1), 1);
+
+    assertThat(cluster.awaitEvent(ProtocolEvent.STATE_DAMAGE_REPAIRED).replica())
+        .isEqualTo(TOKYO_1);
+    assertThat(cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED).replica()).isEqualTo(SEOUL);
+    assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void installedStateIsNotResident() {
+    startWithOldEvent();
+    getReplica(SEOUL).wipeDisk();
+    saveSnapshots();
+    getReplica(SEOUL).startProcess();
+    cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED);
+    cluster.awaitReady();
+
+    assertThat(getResidentBytes(SEOUL)).isLessThan(1000);
+    assertThat(awaitSeatState(submitOldRead(SEOUL))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void diskLimitsTheWholeInventoryAndTheHeapOnlyOneEvent() {
+    // The heap has room for about 20,000 bytes, and the disk for 100,000.
+    builder.setHeapSizes(_ -> 106_000);
+    builder.setVolumeSizes(replica -> replica == SEOUL ? 400_000 : 1L << 40);
+    startCluster();
+
+    int orderCount = 0;
+    while (submitForReason(InventoryRequests.createOrder(EVENT_ID, "b".repeat(200), orderCount))
+        .isEmpty()) {
+      orderCount++;
+    }
+    assertThat(getUsedBytes()).isBetween(19_000L, 21_000L);
+    assertThat(submitForReason(InventoryRequests.createOrder(EVENT_ID, "ann", 999)))
+        .isEqualTo(REASON);
+    int eventCount = 0;
+    while (submitForReason(InventoryRequests.createEvent("e" + eventCount, 1)).isEmpty()) {
+      eventCount++;
+    }
+
+    assertThat(submitForReason(InventoryRequests.createEvent("last", 1))).isEqualTo(REASON);
+    assertThat(getUsedBytes()).isBetween(100_000L, 104_000L);
+    assertThat(getResidentBytes(TOKYO_1)).isLessThan(21_000);
+    Request.Builder delete = Request.newBuilder();
+    delete.getDeleteEventBuilder().setEventId(EVENT_ID).setForce(true);
+    awaitOk(submitWrite(TOKYO_1, delete.build()));
+    createEvent();
+    assertThat(cluster.checkHistory().ignoredReads()).isZero();
+  }
+
+  private static Integer[] getAllBoxedReplicas() {
+    return IntStream.range(0, REPLICA_COUNT).boxed().toArray(Integer[]::new);
+  }
+
+  private String submitForReason(Request write) {
+    return cluster.awaitCall(submitWrite(TOKYO_1, write)).getResponse().getReason();
+  }
+
+  private long getUsedBytes() {
+    return cluster.getStatus(TOKYO_1).memory().stateBytes();
+  }
+
+  private long getResidentBytes(int replica) {
+    return getReplica(replica).getResidentBytes();
+  }
+
+  /** Leaves an event with orders in every replica's snapshot, and in no replica's memory. */
+  private void startWithOldEvent() {
+    startCluster();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent(OLD_EVENT_ID, 100)));
+    for (int seat = 0; seat < OLD_ORDER_COUNT; seat++) {
+      awaitOk(
+          submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, getBuyer(seat), seat)));
+    }
+    saveSnapshots();
+    cluster.getReplicas().forEach(replica -> replica.evictState());
+  }
+
+  private static String getBuyer(int seat) {
+    return "buyer-" + seat + "-" + "x".repeat(100);
+  }
+
+  private void saveSnapshots() {
+    startRecordLoad(TOKYO_1, ofMillis(50), 4000);
+    cluster.runFor(ofSeconds(3));
+    stopLoad();
+    cluster.runFor(ofSeconds(1));
+  }
+
+  private Call submitOldRead(int gateway) {
+    return cluster.submitRequest(gateway, InventoryRequests.getSeat(OLD_EVENT_ID, 1));
+  }
+
+  /** Flips a bit in the middle of the old event's orders, in a block that has nothing else. */
+  private void corruptOldEvent(int replica) {
+    getReplica(replica)
+        .corruptDisk(
+            disk -> {
+              try {
+                assertThat(flipBuyerBits(disk)).isPositive();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+
+  private static int flipBuyerBits(MemoryFileSystem disk) throws IOException {
+    int flipCount = 0;
+    for (String name : disk.listFiles()) {
+      ByteBuffer bytes = ByteBuffer.allocate(disk.getFileSize(name));
+      disk.openFile(name).read(bytes, 0);
+      String text = new String(bytes.array(), StandardCharsets.ISO_8859_1);
+      // A block's checksum can interrupt one of the two.
+      int offset = Math.max(text.indexOf("buyer-20-"), text.indexOf("buyer-21-"));
+      if (name.startsWith("snapshot-data-") && offset >= 0) {
+        disk.flipBit(name, offset, 0);
+        flipCount++;
+      }
+    }
+    return flipCount;
+  }
+}

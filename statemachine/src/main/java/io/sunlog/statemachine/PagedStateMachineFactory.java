@@ -1,0 +1,13 @@
+package io.sunlog.statemachine;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+
+/** Creates state machines that have a {@link Pager}, and whose state may exceed the heap. */
+public interface PagedStateMachineFactory extends StateMachineFactory {
+  /** Like {@link #restoreSnapshot}, but leaves the units in {@code content}. */
+  StateMachine openSnapshot(StoredBytes content) throws IOException;
+
+  /** Reads {@code input} and throws as {@link #restoreSnapshot} does, in bounded memory. */
+  void verifySnapshot(DataInputStream input) throws IOException;
+}

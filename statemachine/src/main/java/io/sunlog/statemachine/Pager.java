@@ -1,0 +1,56 @@
+package io.sunlog.statemachine;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Moves the named <em>units</em> of a state between its latest snapshot and memory. Whether a unit
+ * is resident never changes a result: a command or query loads what it lacks, and blocks meanwhile.
+ * A replica avoids that by calling {@link #loadUnit} first, on a thread of its own.
+ *
+ * <p>Any thread may call a method at any time, unless it says otherwise.
+ */
+public interface Pager {
+  /**
+   * Enables eviction above {@code limitBytes}, and makes each later capture a {@link
+   * PagedSnapshot}. Only the thread that applies commands may call it.
+   */
+  void setResidentLimit(long limitBytes);
+
+  long getResidentBytes();
+
+  /** Returns whether a unit can be loaded ahead of its use without exceeding the limit by much. */
+  boolean hasRoom();
+
+  /** Returns whether every unit is resident. */
+  boolean isFullyResident();
+
+  /** Returns true, in nanoseconds, for most scopes whose commands and queries need no load. */
+  boolean isScopeResident(long scope);
+
+  /** Returns the units that {@code command} needs, and that exist and are not resident. */
+  List<String> findCommandLoads(byte[] command);
+
+  /** As {@link #findCommandLoads}, for a query. */
+  List<String> findQueryLoads(byte[] query);
+
+  /** Makes {@code unit} resident if it exists. If that throws, the unit counts as damaged. */
+  void loadUnit(String unit) throws IOException;
+
+  /** Evicts down to the limit. Only the thread that applies commands may call it, between two. */
+  void evictUnits();
+
+  /** Returns whether a snapshot would free much memory, or replace damaged or outdated bytes. */
+  boolean needsSnapshot();
+
+  /** Returns the units whose stored bytes are unreadable, and that are not resident. */
+  List<StoredUnit> listDamagedUnits();
+
+  /** Returns the bytes of {@code unit} for another replica, unless they differ from those here. */
+  Optional<StoredBytes> findStoredBytes(StoredUnit unit);
+
+  /** Replaces a damaged {@code unit} with {@code content}, or throws if that does not match it. */
+  void repairUnit(StoredUnit unit, InputStream content) throws IOException;
+}
