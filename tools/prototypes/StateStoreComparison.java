@@ -15,7 +15,8 @@ import org.rocksdb.*;
 /**
  * Compares two stores for cold events: ranges of one immutable file, and RocksDB.
  *
- * <p>java -cp rocksdbjni.jar StateStoreComparison.java DIRECTORY file|rocks-pages|rocks-orders EVENTS SEED
+ * <p>java -cp rocksdbjni.jar StateStoreComparison.java DIRECTORY file|rocks-pages|rocks-orders
+ * EVENTS SEED
  */
 public class StateStoreComparison {
   static final int ORDER_BYTES = 45;
@@ -23,10 +24,15 @@ public class StateStoreComparison {
 
   interface Store {
     void writeEvent(int event, byte[] orders) throws Exception;
+
     void closeStore() throws Exception;
+
     void openStore() throws Exception;
+
     long readEvent(int event) throws Exception;
+
     long readOrder(int event, int order) throws Exception;
+
     void updateOrder(int event, int order, byte[] page) throws Exception;
   }
 
@@ -38,7 +44,9 @@ public class StateStoreComparison {
     ByteBuffer bytes = ByteBuffer.allocate(count * ORDER_BYTES);
     for (int order = 0; order < count; order++) {
       bytes.put((byte) random.nextInt(100)).putInt(order * 5 / 2).put(new byte[] {1, 1, 15});
-      bytes.put(("buyer-" + random.nextInt(100_000_000, 1_000_000_000)).getBytes()).putShort((short) 20);
+      bytes
+          .put(("buyer-" + random.nextInt(100_000_000, 1_000_000_000)).getBytes())
+          .putShort((short) 20);
       bytes.put(("pay-" + HexFormat.of().toHexDigits(random.nextLong())).getBytes());
     }
     return bytes.array();
@@ -52,7 +60,9 @@ public class StateStoreComparison {
     FileStore(Path directory, int eventCount) throws IOException {
       this.directory = directory;
       offsets = new long[eventCount + 1];
-      file = FileChannel.open(directory.resolve("data"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      file =
+          FileChannel.open(
+              directory.resolve("data"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     public void writeEvent(int event, byte[] orders) throws IOException {
@@ -70,7 +80,9 @@ public class StateStoreComparison {
 
     public void openStore() throws IOException {
       ByteBuffer.wrap(Files.readAllBytes(directory.resolve("index"))).asLongBuffer().get(offsets);
-      file = FileChannel.open(directory.resolve("data"), StandardOpenOption.READ, StandardOpenOption.WRITE);
+      file =
+          FileChannel.open(
+              directory.resolve("data"), StandardOpenOption.READ, StandardOpenOption.WRITE);
     }
 
     long readRange(long offset, int length) throws IOException {
@@ -115,7 +127,9 @@ public class StateStoreComparison {
       int valueBytes = valueOrders * ORDER_BYTES;
       try (WriteBatch batch = new WriteBatch()) {
         for (int offset = 0; offset < orders.length; offset += valueBytes) {
-          batch.put(encodeKey(event, offset / valueBytes), Arrays.copyOfRange(orders, offset, offset + valueBytes));
+          batch.put(
+              encodeKey(event, offset / valueBytes),
+              Arrays.copyOfRange(orders, offset, offset + valueBytes));
         }
         database.write(withoutLog, batch);
       }
@@ -127,9 +141,12 @@ public class StateStoreComparison {
     }
 
     public void openStore() throws RocksDBException {
-      database = RocksDB.open(
-          new Options().setCreateIfMissing(true).setCompressionType(CompressionType.LZ4_COMPRESSION),
-          directory.toString());
+      database =
+          RocksDB.open(
+              new Options()
+                  .setCreateIfMissing(true)
+                  .setCompressionType(CompressionType.LZ4_COMPRESSION),
+              directory.toString());
     }
 
     public long readEvent(int event) {
@@ -149,19 +166,25 @@ public class StateStoreComparison {
     }
 
     public void updateOrder(int event, int order, byte[] page) throws RocksDBException {
-      database.put(withoutLog, encodeKey(event, order / valueOrders), Arrays.copyOf(page, valueOrders * ORDER_BYTES));
+      database.put(
+          withoutLog,
+          encodeKey(event, order / valueOrders),
+          Arrays.copyOf(page, valueOrders * ORDER_BYTES));
     }
   }
 
   static long readCpuNanos() {
-    return ((com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+    return ((com.sun.management.OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+        .getProcessCpuTime();
   }
 
   static long dropPageCache(Path directory) throws Exception {
     long byteCount = 0;
     for (Path file : Files.list(directory).toList()) {
       byteCount += file.toFile().length();
-      new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none").start().waitFor();
+      new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
+          .start()
+          .waitFor();
     }
     return byteCount;
   }
@@ -171,12 +194,14 @@ public class StateStoreComparison {
     int eventCount = Integer.parseInt(arguments[2]);
     SplittableRandom random = new SplittableRandom(Long.parseLong(arguments[3]));
     RocksDB.loadLibrary();
-    Store store = switch (arguments[1]) {
-      case "file" -> new FileStore(directory, eventCount);
-      case "rocks-pages" -> new RocksStore(directory, PAGE_ORDERS);
-      default -> new RocksStore(directory, 1);
-    };
-    List<byte[]> samples = List.of(createOrders(countOrders(0), random), createOrders(countOrders(1), random));
+    Store store =
+        switch (arguments[1]) {
+          case "file" -> new FileStore(directory, eventCount);
+          case "rocks-pages" -> new RocksStore(directory, PAGE_ORDERS);
+          default -> new RocksStore(directory, 1);
+        };
+    List<byte[]> samples =
+        List.of(createOrders(countOrders(0), random), createOrders(countOrders(1), random));
     long startCpu = readCpuNanos();
     for (int event = 0; event < eventCount; event++) {
       store.writeEvent(event, samples.get(event % 31 == 0 ? 0 : 1));
@@ -194,7 +219,10 @@ public class StateStoreComparison {
         boolean large = kind.equals("order") ? random.nextBoolean() : kind.equals("large event");
         int event = 31 * random.nextInt(eventCount / 31) + (large ? 0 : 1 + random.nextInt(30));
         start = System.nanoTime();
-        long byteCount = kind.equals("order") ? store.readOrder(event, random.nextInt(countOrders(event))) : store.readEvent(event);
+        long byteCount =
+            kind.equals("order")
+                ? store.readOrder(event, random.nextInt(countOrders(event)))
+                : store.readEvent(event);
         nanos[sample] = System.nanoTime() - start;
         if (!kind.equals("order") && byteCount != (long) ORDER_BYTES * countOrders(event)) {
           throw new AssertionError("event " + event + " has " + byteCount + " bytes");

@@ -1,7 +1,5 @@
 package io.sunlog.inventory;
 
-import io.sunlog.inventory.Command.EventCommand;
-import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StoredBytes;
 import io.sunlog.statemachine.StoredUnit;
@@ -37,27 +35,28 @@ record EventPager(EventStore store) implements Pager {
     return store.isScopeResident(scope) || scope == Inventory.NO_EVENT_SCOPE;
   }
 
-  /** A command on several events lists them all here. */
+  /** A command on several events must list them all here. */
   @Override
   public List<String> findCommandLoads(byte[] command) {
-    return CommandCodec.decodeIfValid(command) instanceof EventCommand decoded
-        ? selectLoads(List.of(decoded.eventId()))
-        : List.of();
+    return findLoads(command);
   }
 
   @Override
   public List<String> findQueryLoads(byte[] query) {
+    return findLoads(query);
+  }
+
+  /** Reads only the event id, which follows the header of every command and query. */
+  private List<String> findLoads(byte[] message) {
+    ByteReader reader = new ByteReader();
+    String eventId;
     try {
-      return QueryCodec.decodeQuery(query) instanceof EventQuery decoded
-          ? selectLoads(List.of(decoded.eventId()))
-          : List.of();
+      reader.startMessage(message);
+      eventId = reader.readText();
     } catch (IllegalArgumentException malformed) {
       return List.of();
     }
-  }
-
-  private List<String> selectLoads(List<String> eventIds) {
-    return eventIds.stream().filter(store::needsLoad).toList();
+    return store.needsLoad(eventId) ? List.of(eventId) : List.of();
   }
 
   @Override
