@@ -37,6 +37,7 @@ lease-one-confirmer 5 2 2 0 1 CANDIDATE_COUNT=1 ONE_LEASE_CONFIRMATION       lea
 lease-new-term      5 2 2 0 1 CANDIDATE_COUNT=1 NEW_TERM_ENDS_WITHHOLDING    leaseReadIsFresh
 lease-after-term    5 2 2 0 1 CANDIDATE_COUNT=1 LEASE_OUTLASTS_TERM          leaseReadIsFresh
 lease-mixed-votes   5 2 2 0 1 CANDIDATE_COUNT=1 FAST_VOTE_COUNTS_AS_ORDINARY leaseReadIsFresh
+lease-early-seven   5 2 2 0 1 CANDIDATE_COUNT=1 UNLEASED_EARLY               leaseReadIsFresh
 lease-no-fsync      5 2 2 0 1 CANDIDATE_COUNT=1 VOTE_BEFORE_FSYNC            leaseReadIsFresh
 lease-restart       5 2 2 0 1 CANDIDATE_COUNT=1 RESTART_ENDS_WITHHOLDING     leaseReadIsFresh
 lease-no-boot-ids   5 2 2 0 1 ROLLBACKS         FAST_VOTE_WITHOUT_BOOT_IDS   leaseReadIsFresh

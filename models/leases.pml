@@ -49,11 +49,12 @@ byte confirmers;
 /* The sets of replicas that have sent each vote. It may be counted at any later time. */
 byte ordinaryVoters[(MAX_TERM - 1) * BALLOTS_PER_TERM];
 byte fastVoters[(MAX_TERM - 1) * BALLOTS_PER_TERM];
+byte unleasedFastVoters[(MAX_TERM - 1) * BALLOTS_PER_TERM];
 
 /* By term, the winner plus 1. */
 byte winner[MAX_TERM + 1];
 bool hasLaterLeader;
-hidden byte leaseReadIsFresh, termHasOneWinner, peer, verifierCount;
+hidden byte leaseReadIsFresh, termHasOneWinner, hasEnoughVotes, peer, verifierCount;
 
 /* TermState.observeTerm. The trigger is unconstrained. */
 inline enterNextTerm() {
@@ -103,13 +104,28 @@ inline castOrdinaryVote(candidate) {
 #define VIEW HAS(awareOfRestart, self)
 #endif
 
+/* The end of a promise depends on clocks, so with frozen ones no vote counts as unleased. */
+#if defined(FROZEN_CLOCKS)
+#define IS_UNLEASED false
+#elif defined(UNLEASED_EARLY)
+#define IS_UNLEASED true
+#else
+#define IS_UNLEASED (!HAS(withholding, self))
+#endif
+
+#define IS_FAST_WIN(ballot) \
+  (COUNT(fastVoters[ballot]) >= FAST_QUORUM || COUNT(unleasedFastVoters[ballot]) >= ELECTION_QUORUM)
+
 /* Voter.castFastVote and FastElection.countVote */
 inline castFastVote(candidate) {
 #ifndef FAST_VOTE_NOT_SPENT
   voted = voted | BIT(self);
 #endif
   fastVoters[BALLOT(candidate, VIEW)] = fastVoters[BALLOT(candidate, VIEW)] | BIT(self);
-  recordWinIf(COUNT(fastVoters[BALLOT(candidate, VIEW)]) >= FAST_QUORUM, candidate)
+  unleasedFastVoters[BALLOT(candidate, VIEW)] =
+      unleasedFastVoters[BALLOT(candidate, VIEW)] | (IS_UNLEASED -> BIT(self) : 0);
+  hasEnoughVotes = IS_FAST_WIN(BALLOT(candidate, VIEW));
+  recordWinIf(hasEnoughVotes, candidate)
 }
 
 /* The wait after a start outlasts the earlier start's promises, so the withholding continues. */
@@ -172,6 +188,8 @@ end:
   :: d_step { term[self] < MAX_TERM -> enterNextTerm() }
   :: d_step { durableTerm[self] < term[self] -> durableTerm[self] = term[self] }
   :: d_step { HAS(withholding, self) -> endVoteLease() }
+  /* TermState.recordLeaderMessage. A replica may turn leases on or off at any time. */
+  :: d_step { term[self] == 1 -> withholding = withholding | BIT(self) }
   :: d_step {
        term[self] == 1 && COUNT(withholding) >= MAJORITY -> leaseHolders = leaseHolders | BIT(self)
      }

@@ -1,5 +1,6 @@
 package io.sunlog.core;
 
+import io.sunlog.core.execution.Applier;
 import io.sunlog.core.consensus.election.FastElection;
 import io.sunlog.core.consensus.election.LeaderSuspicion;
 import io.sunlog.core.consensus.leader.LeaderRole;
@@ -26,6 +27,7 @@ record HeartbeatExchange(
     ReplicaContext context,
     LocalState local,
     Recovery recovery,
+    Applier applier,
     PeerWatermarks peerWatermarks,
     RevertDetector revertDetector,
     CommitGuard commitGuard,
@@ -66,7 +68,7 @@ record HeartbeatExchange(
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
     peerWatermarks.recordHeartbeat(sender, senderBootId, heartbeat);
     if (peerWatermarks.acceptsMessage(sender, heartbeat)) {
-      suspicion.recordHeartbeat(sender);
+      suspicion.recordHeartbeat(sender, senderBootId, heartbeat);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
       recovery.recordHeartbeat(sender);
       if (recovery.getEpochGuard().sharesHistoryWith(sender)) {
@@ -102,6 +104,7 @@ record HeartbeatExchange(
             reporter.versions().createOwnReport(),
             peerWatermarks.createReport(sender, heartbeat),
             terms.getTerm(),
+            Math.clamp(terms.getLeaderSilenceNanos(), 0, Timeouts.MAX_LEASE_NANOS),
             leases.getVoteLeaseNanos(),
             terms.getLeaseNanos(),
             leaderRole.renewGrants(),
@@ -167,14 +170,19 @@ record HeartbeatExchange(
 
   private void sendHeartbeat() {
     sinceHeartbeat.restart();
-    local
-        .terms()
-        .setLeaseNanos(LeaseDuration.computeNanos(context, local.peers(), leaderRole.isLeading()));
+    local.terms().setLeaseNanos(computeLeaseNanos());
     Message.Heartbeat heartbeat = reporter.createHeartbeat();
     context.multicastMessage(context.getPeerSet(), heartbeat);
     recovery.getWitnesses().recordSentHeartbeat(heartbeat);
     local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
     leases.recordHeartbeat(leaderRole.renewGrants());
+  }
+
+  /** Replicas need not agree on the setting, as a lease rests only on the promises that were sent. */
+  private long computeLeaseNanos() {
+    return applier.getPolicy().leasesEnabled()
+        ? LeaseDuration.computeNanos(context, local.peers(), leaderRole.isLeading())
+        : 0;
   }
 
   private void validateOwnState(int peer, Message.HeartbeatReply reply) {

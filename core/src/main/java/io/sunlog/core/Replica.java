@@ -259,6 +259,7 @@ public final class Replica {
             context,
             local,
             recovery,
+            applier,
             peerWatermarks,
             revertDetector,
             commitGuard,
@@ -621,7 +622,6 @@ public final class Replica {
 
   private void advanceElections() {
     fastElection.flush(leaderRole.isLeading());
-    candidate.flush();
     voter.flush();
     heartbeats.announceElectionChange();
   }
@@ -654,7 +654,7 @@ public final class Replica {
       }
       case Message.FastVote vote -> {
         peerWatermarks.recordMark(sender, vote.mark());
-        fastElection.handleVote(sender, vote.ballot());
+        fastElection.handleVote(sender, vote);
       }
       case Message.Append append -> {
         if (enterTerm(append.term())

@@ -100,6 +100,7 @@ public final class MessageGenerator {
             nextCount(),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
+            random.nextLong(Timeouts.MAX_LEASE_NANOS),
             nextIndexes(),
             random.nextBoolean() ? 0 : nextCount()),
         new Message.VoteRequest(
@@ -110,7 +111,7 @@ public final class MessageGenerator {
             random.nextBoolean()),
         new Message.VoteReply(nextCount(), random.nextBoolean(), random.nextLong(), nextMark()),
         new Message.FastVote(
-            new FastBallot(nextCount(), nextReplica(), nextPosition(), nextBootIds()), nextMark()),
+            new FastBallot(nextCount(), nextReplica(), nextPosition(), nextBootIds()), random.nextBoolean(), nextMark()),
         nextAppend().withRelayRecipients(random.nextInt(2)),
         new Message.RelayedAppend(0, random.nextLong(), nextAppend()),
         new Message.AppendAccepted(

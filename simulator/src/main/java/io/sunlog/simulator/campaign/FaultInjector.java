@@ -82,6 +82,7 @@ final class FaultInjector {
         target -> machines.stopReplica(target, SimulatedReplica::killProcess),
         target -> machines.stopReplica(target, SimulatedReplica::losePower),
         target -> cluster.getReplica(target).restartProcess(),
+        machines::toggleLeases,
         machines::drainReplica,
         machines::losePowerTogether,
         target ->

@@ -1,5 +1,7 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.core.tuning.LeaseMode;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedCluster;
@@ -68,6 +70,19 @@ final class MachineFaults {
   void stopReplica(int target, Consumer<SimulatedReplica> fault) {
     fault.accept(cluster.getReplica(target));
     restartNanos[target] = cluster.getNowNanos() + scheduler.drawFaultDuration().toNanos();
+  }
+
+  /** Restarts {@code target} with leases on if they were off, and off otherwise. */
+  void toggleLeases(int target) {
+    SimulatedReplica replica = cluster.getReplica(target);
+    TuningPolicy policy = replica.getConfiguredPolicy();
+    LeaseMode enabledMode =
+        cluster.getConfiguredPolicy().leasesEnabled()
+            ? cluster.getConfiguredPolicy().leaseMode()
+            : LeaseMode.WITH_CLOCK_TOKEN;
+    LeaseMode mode = policy.leasesEnabled() ? LeaseMode.NEVER : enabledMode;
+    replica.setConfiguredPolicy(policy.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
+    replica.restartProcess();
   }
 
   /** The process ends at a random time, before or after its drain is complete. */

@@ -76,7 +76,7 @@ public final class SimulatedReplica {
     configuredPolicy = policy;
   }
 
-  TuningPolicy getConfiguredPolicy() {
+  public TuningPolicy getConfiguredPolicy() {
     return Objects.requireNonNullElse(configuredPolicy, environment.options.policy);
   }
 

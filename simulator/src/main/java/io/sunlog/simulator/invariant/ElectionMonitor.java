@@ -20,6 +20,7 @@ final class ElectionMonitor {
   private final Map<Long, Integer> votersByTerm = new HashMap<>();
   private final Map<Long, Long> epochIdsByTerm = new HashMap<>();
   private final Map<FastBallot, Integer> votersByFastBallot = new HashMap<>();
+  private final Map<FastBallot, Integer> unleasedVotersByFastBallot = new HashMap<>();
   private final Map<Long, FastBallot> ownFastVotesByTerm = new HashMap<>();
 
   private long lastLedTerm = -1;
@@ -60,8 +61,14 @@ final class ElectionMonitor {
   void observeFastVote(int voter, Message.FastVote vote) {
     FastBallot ballot = vote.ballot();
     votersByFastBallot.merge(ballot, ReplicaSets.of(voter), (first, second) -> first | second);
+    if (!vote.voteLeased()) {
+      unleasedVotersByFastBallot.merge(ballot, ReplicaSets.of(voter), (first, second) -> first | second);
+    }
     if (voter != self) {
       return;
+    }
+    if (!vote.voteLeased()) {
+      logs.getTermLeases().observeVote(self, ballot.term());
     }
     promotion.requireVoter("cast a fast vote in term " + ballot.term());
     if (vote.mark().term() < ballot.term()
@@ -87,8 +94,11 @@ final class ElectionMonitor {
     int voteCount = ReplicaSets.countMembers(voters);
     int count = membership.getReplicaCount();
     // Computed here, so that a wrong size in the core does not also weaken the check.
-    int requiredCount =
-        promotion.isVoter() ? count - Math.min(fast ? 1 : 2, (count - 1) / 2) : count;
+    int electionQuorum = count - Math.min(2, (count - 1) / 2);
+    int fastQuorum = count - Math.min(1, (count - 1) / 2);
+    boolean leased =
+        fast && ReplicaSets.countMembers(unleasedVotersByFastBallot.getOrDefault(ballot, 0)) < electionQuorum;
+    int requiredCount = !promotion.isVoter() ? count : leased ? fastQuorum : electionQuorum;
     if (voteCount < requiredCount) {
       throw new InvariantViolation(
           Kind.INVALID_ELECTION,
@@ -104,6 +114,9 @@ final class ElectionMonitor {
                   ? RareState.FAST_ELECTION_WON_BY_DEPOSED_LEADER
                   : RareState.FAST_ELECTION_WON);
       logs.getTermLeases().observeFastWin(term, voters);
+      if (voteCount < fastQuorum) {
+        logs.getCoverage().countState(RareState.FAST_ELECTION_WON_WITHOUT_VOTE_LEASES);
+      }
     }
   }
 }

@@ -4,6 +4,8 @@ package io.sunlog.simulator.invariant;
 public enum RareState {
   ELECTION_WON,
   FAST_ELECTION_WON,
+  /** With the votes of an election quorum only. */
+  FAST_ELECTION_WON_WITHOUT_VOTE_LEASES,
   /** The one replica without a vote still had a majority's promises for the earlier term. */
   FAST_ELECTION_WON_DURING_LEASE,
   /** A fast ballot had failed, because its suspect was alive and had sent further entries. */

@@ -114,6 +114,7 @@ public final class SampleData {
             1,
             1000,
             1000,
+            1000,
             grants,
             0),
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.core.tuning.TuningPolicy;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The duration of a failover in simulated time, which is close to the network's bound. */
 class FailoverTest extends Scenario {
@@ -50,6 +50,51 @@ class FailoverTest extends Scenario {
     startLoadedCluster(leader);
     applyToReplicas(SimulatedReplica::killProcess, leader, leader + 1);
     assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  /** A power loss closes no stream, so the silence timeout adds 250 ms. */
+  @ParameterizedTest
+  @CsvSource({"0, false, 470", "3, false, 360", "7, false, 330", "0, true, 720", "3, true, 610", "7, true, 590"})
+  void writesResumeSoonerAfterTheRegionFailsWithoutLeases(int leader, boolean losesPower, int maxMillis) {
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+    startLoadedCluster(leader);
+    applyToReplicas(
+        losesPower ? SimulatedReplica::losePower : SimulatedReplica::killProcess, leader, leader + 1);
+    assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  @Test
+  void neighborThatIsKilledJustBeforeTheLeaderDelaysNoElection() {
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+    startLoadedCluster(FRANKFURT_1);
+    getReplica(FRANKFURT_2).killProcess();
+    cluster.runFor(ofMillis(30));
+    getReplica(FRANKFURT_1).killProcess();
+    assertFirstCommitWithin(ofMillis(360));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 7, 430", "3, 0, 400", "7, 3, 330"})
+  void writesResumeAfterTheRegionOfAHandoffsTargetIsKilled(int target, int leader, int maxMillis) {
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+    startLoadedCluster(leader);
+    controller.setLeader(target);
+    cluster.awaitEvent(HANDOFF_STARTED);
+    applyToReplicas(SimulatedReplica::killProcess, target, target + 1);
+    assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
+  @Test
+  void pauseJustAfterAFastElectionIsDetectedAsSoon() {
+    startCluster();
+    getReplica(TOKYO_1).killProcess();
+    int leader = awaitElection();
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(2));
+
+    getReplica(leader).pauseProcess();
+
+    assertFirstCommitWithin(ofMillis(720));
   }
 
   @ParameterizedTest
@@ -93,9 +138,7 @@ class FailoverTest extends Scenario {
     assertFirstCommitWithin(ofMillis(720));
   }
 
-  /** The announcement of the move's commit renews the followers' vote leases. */
   @Test
-  @ExpectedToFail(value = "OTHER-130", withExceptions = AssertionError.class)
   void writesResumeAfterHandoffToStoppedTarget() {
     startCluster();
     cluster.submitRequest(TOKYO_1, new MoveLeader(FRANKFURT_1));

@@ -152,7 +152,7 @@ class FastElectionTest extends Scenario {
 
     network.rewriteMessages(
         message ->
-            message instanceof FastVote(FastBallot ballot, _)
+            message instanceof FastVote(FastBallot ballot, _, _)
                 ? new VoteRequest(ballot.term(), false, ballot.lastPosition(), List.of(), false)
                 : message);
     votes.releaseMessages();
@@ -221,12 +221,12 @@ class FastElectionTest extends Scenario {
   @Test
   void lateBallotDoesNotSpendTheVotesOfOrdinaryElection() {
     startClusterWithShortLinks();
-    Rule lastSuspicion =
-        network.holdMessages(isFrom(LONDON_1).and(hasType(HeartbeatReply.class).negate()));
+    Rule lastSuspicions =
+        network.holdMessages(isFrom(LONDON_1, LONDON_2, VIRGINIA_1).and(hasType(Heartbeat.class)));
     getReplica(TOKYO_1).losePower();
 
     cluster.awaitEvent(ELECTION_STARTED);
-    lastSuspicion.releaseMessages();
+    lastSuspicions.releaseMessages();
     cluster.runFor(ofMillis(100));
 
     assertThat(getEvents(FAST_VOTE_CAST)).hasSizeGreaterThan(2);

@@ -45,9 +45,7 @@ class LeaderReplacementTest extends LivenessScenario {
     healAndCheckHistory();
   }
 
-  /** Silence raises no suspicion after a fast term, so only the round trips expose this leader. */
   @Test
-  @ExpectedToFail(value = "HANG-22", withExceptions = AssertionError.class)
   void secondDelayedLeaderIsReplacedWithinTheTimeThatMakesALeaderSlow() {
     delayTwoSuccessiveLeaders();
 

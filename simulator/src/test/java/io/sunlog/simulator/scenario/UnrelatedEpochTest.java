@@ -166,6 +166,7 @@ class UnrelatedEpochTest extends Scenario {
         new VersionReport("", 99, 99, 99, version, version),
         reply.disk(),
         reply.term(),
+        reply.leaderSilenceNanos(),
         reply.voteLeaseNanos(),
         reply.leaseNanos(),
         reply.renewedGrants(),

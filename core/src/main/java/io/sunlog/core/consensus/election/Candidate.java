@@ -195,23 +195,11 @@ public final class Candidate {
     }
   }
 
-  /**
-   * Starts the vote when the withholding ends, if an election quorum suspects the leader. Those
-   * suspicions are as good as a pre-vote, which would end later than a short lease.
-   */
-  public void flush() {
-    Candidacy best =
-        suspicion.findAgreedCandidacy(this, context.getMembership().getElectionQuorum());
-    if (best != null
-        && best.replica() == context.getSelf()
-        && !takeover.isInProgress()
-        && !suspicion.isAwaitingFastBallot()
-        && !recovery.getEpochGuard().isIdentificationDue()
-        && hasBeenElectableFor(0)
-        && terms.allowsVoteOrRequestsFlush()) {
+  void startVoteWithoutPreVote() {
+    if (!takeover.isInProgress() && isElectable()) {
       startVote(
           new Message.VoteRequest(
-              terms.getTerm() + 1, true, best.lastPosition(), List.of(), false));
+              terms.getTerm() + 1, true, local.log().getLastPosition(), List.of(), false));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sunlog.core.consensus.election;
 
+import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.model.message.Candidacy;
 import io.sunlog.core.model.message.ElectionState;
 import io.sunlog.core.model.message.FastBallot;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Elects a leader without waiting for the leases to expire. Two replicas of a term confirm each of
  * its lease reads, so none can complete once all but one are durably in a later term.
+ *
+ * <p>The votes of an election quorum suffice if none of them has a vote lease, as when leases are
+ * off. Each is then as good as an ordinary vote.
  *
  * <p>No candidate asks for votes. Each replica that sees all followers suspect the leader votes for
  * the best of them, and the others join the first ballot that they receive. See
@@ -39,6 +43,9 @@ public final class FastElection {
 
   /** The set of the replicas whose durable votes for {@link #ballot} have arrived. */
   private int voters = ReplicaSets.EMPTY;
+
+  /** The subset of {@link #voters} that had no vote lease. */
+  private int unleasedVoters = ReplicaSets.EMPTY;
 
   /** The term that this replica led at the last flush in it, or a negative number. */
   private long ledTerm = -1;
@@ -71,8 +78,8 @@ public final class FastElection {
         || (terms.isFastTerm() && last.term() != terms.getTerm());
   }
 
-  public void handleVote(int sender, FastBallot received) {
-    joinBallot(received);
+  public void handleVote(int sender, Message.FastVote received) {
+    joinBallot(received.ballot());
     countVote(sender, received);
   }
 
@@ -84,11 +91,7 @@ public final class FastElection {
       ledTerm = -1;
     }
     suspicion.updateSuspect();
-    Candidacy chosen =
-        isRetryDue()
-            ? candidate.getCandidacy()
-            : suspicion.findAgreedCandidacy(
-                candidate, context.getMembership().getFastElectionQuorum());
+    Candidacy chosen = isRetryDue() ? candidate.getCandidacy() : suspicion.findAgreedCandidacy(candidate);
     if (chosen != null) {
       joinBallot(
           new FastBallot(
@@ -96,26 +99,49 @@ public final class FastElection {
               chosen.replica(),
               chosen.lastPosition(),
               candidate.getBootIds()));
+    } else if (isOrdinaryVoteDue()) {
+      candidate.startVoteWithoutPreVote();
     }
   }
 
   /**
-   * A leader that was only paused can send entries after the suspicions. Their recipient refuses
-   * the ballot, and only that leader's log is then certain to get every vote.
+   * The leased votes of an election quorum are as good as a pre-vote, which would end later than a
+   * short lease.
+   */
+  private boolean isOrdinaryVoteDue() {
+    return ballot != null
+        && isUndecided(ballot)
+        && ballot.candidate() == context.getSelf()
+        && ReplicaSets.countMembers(voters) >= context.getMembership().getElectionQuorum()
+        && !suspicion.isFastQuorumAvailable()
+        && terms.allowsVoteOrRequestsFlush();
+  }
+
+  /**
+   * A leader that was only paused can send entries after the suspicions. Their recipients refuse
+   * the ballot, and only that leader's log is then certain to get every vote. A retry would depose
+   * the winner of a ballot that does not need their votes.
    */
   private boolean isRetryDue() {
-    if (ballot == null || !isUndecided(ballot) || ledTerm != ballot.term() - 1) {
+    FastBallot failed = ballot;
+    if (failed == null || !isUndecided(failed) || ledTerm != failed.term() - 1) {
       return false;
     }
-    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
-      Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
-      if (heartbeat != null
-          && heartbeat.lastPosition().isAfter(ballot.lastPosition())
-          && heartbeat.lastPosition().term() < ballot.term()) {
-        return candidate.isElectable();
-      }
-    }
-    return false;
+    PeerTable peers = local.peers();
+    int refusers = peers.findPeers(peer -> hasLaterEntry(peer, failed));
+    int voterCount =
+        peers.countPeers(peer -> peers.isHealthy(peer) && !ReplicaSets.contains(refusers, peer));
+    return refusers != ReplicaSets.EMPTY
+        && (terms.getLeaseNanos() > 0 || voterCount < context.getMembership().getElectionQuorum())
+        && suspicion.isFastQuorumAvailable()
+        && candidate.isElectable();
+  }
+
+  private boolean hasLaterEntry(int peer, FastBallot other) {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+    return heartbeat != null
+        && heartbeat.lastPosition().isAfter(other.lastPosition())
+        && heartbeat.lastPosition().term() < other.term();
   }
 
   private boolean isUndecided(FastBallot other) {
@@ -129,7 +155,7 @@ public final class FastElection {
     }
     if (!offered.equals(ballot)) {
       ballot = offered;
-      voters = ReplicaSets.EMPTY;
+      discardVotes();
     }
     voted =
         !takeover.isInProgress()
@@ -148,17 +174,32 @@ public final class FastElection {
   private void sendVote(FastBallot durable) {
     // The disk can be flagged while the vote awaits its fsync.
     if (recovery.isVoter()) {
-      context.multicastMessage(
-          context.getPeerSet(), new Message.FastVote(durable, recovery.getMark()));
-      countVote(context.getSelf(), durable);
+      Message.FastVote vote = new Message.FastVote(durable, !terms.allowsVote(), recovery.getMark());
+      context.multicastMessage(context.getPeerSet(), vote);
+      countVote(context.getSelf(), vote);
     }
   }
 
-  private void countVote(int replica, FastBallot counted) {
+  private void discardVotes() {
+    voters = ReplicaSets.EMPTY;
+    unleasedVoters = ReplicaSets.EMPTY;
+  }
+
+  private boolean hasEnoughVotes() {
+    Membership membership = context.getMembership();
+    return ReplicaSets.countMembers(voters) >= membership.getFastElectionQuorum()
+        || ReplicaSets.countMembers(unleasedVoters) >= membership.getElectionQuorum();
+  }
+
+  private void countVote(int replica, Message.FastVote vote) {
+    FastBallot counted = vote.ballot();
     if (!counted.equals(ballot) || !isUndecided(counted)) {
       return;
     }
     voters |= ReplicaSets.of(replica);
+    if (!vote.voteLeased()) {
+      unleasedVoters |= ReplicaSets.of(replica);
+    }
     takeover
         .getCertainPrefix()
         .recordVotes(
@@ -168,10 +209,10 @@ public final class FastElection {
             ReplicaSets.countMembers(voters));
     if (counted.candidate() == context.getSelf()
         && ReplicaSets.contains(voters, context.getSelf())
-        && ReplicaSets.countMembers(voters) >= context.getMembership().getFastElectionQuorum()
+        && hasEnoughVotes()
         && candidate.mayCountOwnVote(counted.lastPosition())) {
       // Its own vote is counted once, so it cannot win the term again after stepping down.
-      voters = ReplicaSets.EMPTY;
+      discardVotes();
       candidate.winFastElection();
     }
   }

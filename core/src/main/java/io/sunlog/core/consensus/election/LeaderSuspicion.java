@@ -30,8 +30,8 @@ public final class LeaderSuspicion {
   /** Gaps between a leader's messages lengthen the timeout until there is none for this long. */
   private static final long GAP_RETENTION_NANOS = 30_000 * Timeouts.MILLISECOND;
 
-  /** For this long after a fast term began, silence alone raises no suspicion. */
-  private static final long MIN_FAST_TERM_INTERVAL_NANOS = 10_000 * Timeouts.MILLISECOND;
+  /** The timeout is doubled for this long after a suspect has proved to have only stalled. */
+  private static final long BACKOFF_DURATION_NANOS = 10_000 * Timeouts.MILLISECOND;
 
   /** The age at which a heartbeat no longer shows that its sender suspects the leader. */
   private static final long MAX_HEARTBEAT_AGE_NANOS = 250 * Timeouts.MILLISECOND;
@@ -45,18 +45,24 @@ public final class LeaderSuspicion {
   private final ReplicaContext.Stopwatch sinceTick;
   private final ReplicaContext.Stopwatch[] sinceHeartbeat;
   private final ReplicaContext.Stopwatch sinceGap;
+  private final ReplicaContext.Stopwatch sinceFalseSuspicion;
   private final StallAllowance stallAllowance = new StallAllowance();
   private long longestGapNanos;
   private long previousGapNanos;
   private long lastSuspicionTerm = -1;
+
+  /** The last suspect, until its next heartbeat. */
+  private int unheardSuspect = Membership.NO_REPLICA;
+
+  // The sets of peers with these link events since their last heartbeat, or message as the leader.
+  private int closedStreams = ReplicaSets.EMPTY;
+  private int failedConnects = ReplicaSets.EMPTY;
 
   // The evidence since the leader's message with this number.
   private long leaderMessageCount;
   private long messageTerm;
   private int messageSender = Membership.NO_REPLICA;
   private long silenceNanos;
-  private int closedStreams = ReplicaSets.EMPTY;
-  private int failedConnects = ReplicaSets.EMPTY;
 
   /** {@code handoffTarget} supplies the target of a handoff that ends the log, or no replica. */
   public LeaderSuspicion(
@@ -69,12 +75,31 @@ public final class LeaderSuspicion {
     this.handoffTarget = handoffTarget;
     sinceTick = context.startStopwatch();
     sinceGap = context.createStopwatch();
+    sinceFalseSuspicion = context.createStopwatch();
     sinceHeartbeat = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(sinceHeartbeat, _ -> context.createStopwatch());
   }
 
-  public void recordHeartbeat(int sender) {
+  /** Call this before the peer table has {@code heartbeat}. */
+  public void recordHeartbeat(int sender, long bootId, Message.Heartbeat heartbeat) {
     sinceHeartbeat[sender].restart();
+    if (sender != findLeader()) {
+      discardLinkEvents(sender);
+    }
+    if (sender == unheardSuspect) {
+      unheardSuspect = Membership.NO_REPLICA;
+      Message.Heartbeat previous = peers.getLastHeartbeat(sender);
+      if (previous != null
+          && peers.getBootId(sender) == bootId
+          && heartbeat.sentNanos() - previous.sentNanos() >= SILENCE_TIMEOUT_NANOS) {
+        sinceFalseSuspicion.restart();
+      }
+    }
+  }
+
+  private void discardLinkEvents(int peer) {
+    closedStreams &= ~ReplicaSets.of(peer);
+    failedConnects &= ~ReplicaSets.of(peer);
   }
 
   /**
@@ -122,18 +147,28 @@ public final class LeaderSuspicion {
     return lastSuspicionTerm == terms.getTerm();
   }
 
-  /**
-   * Returns whether the suspicions for a fast ballot may still be on their way. It would end a
-   * round trip sooner than an ordinary vote, which aborts it.
-   */
-  boolean isAwaitingFastBallot() {
-    int failed = closedStreams | failedConnects | ReplicaSets.of(terms.getSuspect());
-    int voterCount =
-        1 + peers.countPeers(peer -> peers.isHealthy(peer) && !ReplicaSets.contains(failed, peer));
+  /** Returns whether enough voters answer promptly for a ballot that needs no lease to end. */
+  boolean isFastQuorumAvailable() {
+    return 1 + peers.countPeers(peer -> peer != terms.getSuspect() && isPromptVoter(peer))
+        >= context.getMembership().getFastElectionQuorum();
+  }
+
+  private boolean isPromptVoter(int peer) {
+    return peers.isHealthy(peer)
+        && !ReplicaSets.contains(closedStreams | failedConnects, peer)
+        && peers.hasRepliedWithin(peer, SILENCE_TIMEOUT_NANOS)
+        && peers.getRoundTripMicros(peer) * 1000L < Timeouts.CONTACT_TIMEOUT_NANOS;
+  }
+
+  /** One follower that still hears the leader delays a ballot until its suspicion is overdue. */
+  private boolean isAwaitingSuspicion() {
     long arrivalNanos =
-        SILENCE_TIMEOUT_NANOS + peers.getLongestRoundTripNanos(context.getPeerSet());
-    return voterCount >= context.getMembership().getFastElectionQuorum()
-        && terms.getLeaderSilenceNanos() < arrivalNanos + Timeouts.HEARTBEAT_INTERVAL_NANOS;
+        SILENCE_TIMEOUT_NANOS
+            + computeTakeoverNanos()
+            + peers.getLongestRoundTripNanos(context.getPeerSet())
+            + Timeouts.HEARTBEAT_INTERVAL_NANOS;
+    return isFastQuorumAvailable()
+        && terms.getLeaderSilenceNanos() < Math.max(Timeouts.CONTACT_TIMEOUT_NANOS, arrivalNanos);
   }
 
   void updateSuspect() {
@@ -148,17 +183,19 @@ public final class LeaderSuspicion {
         && messageTerm == terms.getTerm()
         && terms.getLeaderSilenceNanos() < Timeouts.MAX_LEASE_NANOS
         && isAbleToVote()
+        && !recovery.getEpochGuard().isIdentificationDue()
         && (hasProcessEnded(leader) || isSilenceTooLong())) {
       terms.setSuspect(leader);
       lastSuspicionTerm = terms.getTerm();
+      unheardSuspect = leader;
     }
   }
 
   /**
    * Returns the best electable one of the replicas that share this one's suspicion. Returns null if
-   * they are fewer than {@code minCount}, or if one of them would refuse that candidate's log.
+   * they are too few for a ballot, or if one of them would refuse that candidate's log.
    */
-  @Nullable Candidacy findAgreedCandidacy(Candidate self, int minCount) {
+  @Nullable Candidacy findAgreedCandidacy(Candidate self) {
     int suspect = terms.getSuspect();
     if (suspect == Membership.NO_REPLICA) {
       return null;
@@ -182,11 +219,17 @@ public final class LeaderSuspicion {
         }
       }
     }
-    return count >= minCount
+    return isEnoughForBallot(count)
             && best.replica() != Candidacy.NONE.replica()
             && !latestPosition.isAfter(best.lastPosition())
         ? best
         : null;
+  }
+
+  private boolean isEnoughForBallot(int suspicionCount) {
+    Membership membership = context.getMembership();
+    return suspicionCount >= membership.getFastElectionQuorum()
+        || (suspicionCount >= membership.getElectionQuorum() && !isAwaitingSuspicion());
   }
 
   private int findLeader() {
@@ -201,8 +244,9 @@ public final class LeaderSuspicion {
       messageTerm = terms.getTerm();
       messageSender = terms.getLastMessageSender();
       silenceNanos = 0;
-      closedStreams = ReplicaSets.EMPTY;
-      failedConnects = ReplicaSets.EMPTY;
+      if (messageSender != Membership.NO_REPLICA) {
+        discardLinkEvents(messageSender);
+      }
     }
   }
 
@@ -258,11 +302,15 @@ public final class LeaderSuspicion {
   }
 
   private boolean isSilenceTooLong() {
-    boolean handoffPending = handoffTarget.getAsInt() != Membership.NO_REPLICA;
-    long takeoverNanos = handoffPending ? peers.getLongestRoundTripNanos(context.getPeerSet()) : 0;
     long stallNanos = Math.max(stallAllowance.getNanos(), 2 * getLongestRecentGapNanos());
-    long timeoutNanos = Math.max(SILENCE_TIMEOUT_NANOS, stallNanos);
-    return silenceNanos >= timeoutNanos + takeoverNanos
-        && !terms.hasEnteredFastTermWithin(MIN_FAST_TERM_INTERVAL_NANOS);
+    int backoffFactor = sinceFalseSuspicion.hasElapsed(BACKOFF_DURATION_NANOS) ? 1 : 2;
+    long timeoutNanos = Math.max(backoffFactor * SILENCE_TIMEOUT_NANOS, stallNanos);
+    return silenceNanos >= timeoutNanos + computeTakeoverNanos();
+  }
+
+  /** Returns by how much a pending handoff may delay the next leader's message. */
+  private long computeTakeoverNanos() {
+    boolean handoffPending = handoffTarget.getAsInt() != Membership.NO_REPLICA;
+    return handoffPending ? peers.getLongestRoundTripNanos(context.getPeerSet()) : 0;
   }
 }

@@ -113,6 +113,7 @@ public sealed interface Message {
    * @param logTimeMillis the replier's log time
    * @param heapBytes see {@link io.sunlog.core.model.support.Limits#heapBytes}
    * @param volumeBytes see {@link io.sunlog.core.model.support.Limits#volumeBytes}
+   * @param leaderSilenceNanos the time since the replier received a leader's message, up to 1 s
    * @param voteLeaseNanos how much longer the replier withholds its vote; 0 for a learner
    * @param leaseNanos the duration of the renewals, and of a withholding that begins now
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
@@ -129,6 +130,7 @@ public sealed interface Message {
       VersionReport versions,
       DiskReport disk,
       long term,
+      @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long leaderSilenceNanos,
       @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long voteLeaseNanos,
       @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long leaseNanos,
       @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] renewedGrants,
@@ -155,8 +157,12 @@ public sealed interface Message {
       long term, boolean preVote, @Wire.Fixed long candidateBootId, DurableWatermark mark)
       implements Message {}
 
-  /** Announces a durable vote in a fast election to all replicas. */
-  record FastVote(FastBallot ballot, DurableWatermark mark) implements Message {}
+  /**
+   * Announces a durable vote in a fast election to all replicas.
+   *
+   * @param voteLeased whether the sender may have an unexpired promise to withhold its vote
+   */
+  record FastVote(FastBallot ballot, boolean voteLeased, DurableWatermark mark) implements Message {}
 
   /**
    * Replicates entries and announces the commit index.

@@ -16,7 +16,6 @@ public final class TermState {
   private final ReplicaContext.Stopwatch sinceLeaderMessage;
   private final ReplicaContext.MinimumWait withholdingAfterStart;
   private final ReplicaContext.MinimumWait withholdingAfterLeaderMessage;
-  private final ReplicaContext.Stopwatch sinceFastTerm;
   private final ReplicaContext.Stopwatch sinceTermStart;
   private final ReplicaContext.Stopwatch sinceVote;
   private long leaseNanos = Timeouts.MAX_LEASE_NANOS;
@@ -38,7 +37,6 @@ public final class TermState {
     this.metadata = metadata;
     sinceStart = context.startStopwatch();
     sinceLeaderMessage = context.createStopwatch();
-    sinceFastTerm = context.createStopwatch();
     sinceTermStart = context.createStopwatch();
     sinceVote = context.createStopwatch();
     withholdingAfterStart = context.startMinimumWait(Timeouts.MAX_LEASE_NANOS);
@@ -64,21 +62,11 @@ public final class TermState {
   /** Like {@link #observeTerm}, for a {@code term} that a fast ballot began. */
   public void observeFastTerm(long term) {
     observeTerm(term);
-    if (term > lastFastTerm) {
-      lastFastTerm = term;
-      // A replica that has been absent does not know when the term began.
-      if (!sinceLeaderMessage.hasElapsed(Timeouts.MAX_LEASE_NANOS)) {
-        sinceFastTerm.restart();
-      }
-    }
+    lastFastTerm = Math.max(lastFastTerm, term);
   }
 
   public boolean isFastTerm() {
     return lastFastTerm == getTerm();
-  }
-
-  public boolean hasEnteredFastTermWithin(long intervalNanos) {
-    return !sinceFastTerm.hasElapsed(intervalNanos);
   }
 
   /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
@@ -162,7 +150,7 @@ public final class TermState {
     return leaderMessageCount;
   }
 
-  /** Returns the duration of this replica's new promises and renewals. */
+  /** Returns the duration of this replica's new promises and renewals: 0 while leases are off. */
   public long getLeaseNanos() {
     return leaseNanos;
   }

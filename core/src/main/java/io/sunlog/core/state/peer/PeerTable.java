@@ -147,7 +147,7 @@ public final class PeerTable {
     peer.versions = reply.versions();
     peer.repliedSinceStart = true;
     peer.diskReliable = reply.disk().reliable();
-    peer.leaderContactNanos = sentNanos + reply.voteLeaseNanos() - reply.leaseNanos();
+    peer.leaderContactNanos = sentNanos - reply.leaderSilenceNanos();
     peer.samplesMicros[peer.nextSample] =
         Math.clamp((context.getNowNanos() - sentNanos) / 1000, 0, Integer.MAX_VALUE);
     if (sentNanos - peer.outageEndNanos >= 0) {
@@ -205,7 +205,11 @@ public final class PeerTable {
   }
 
   private boolean hasRecentReply(int peer) {
-    return !peers[peer].sinceReply.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
+    return hasRepliedWithin(peer, Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  public boolean hasRepliedWithin(int peer, long intervalNanos) {
+    return !peers[peer].sinceReply.hasElapsed(intervalNanos);
   }
 
   /** Returns whether {@code peer} is connected and its heartbeat meets {@code condition}. */
@@ -215,8 +219,8 @@ public final class PeerTable {
   }
 
   /**
-   * Returns an upper bound on the time since a connected voter received a leader's message,
-   * provided that it still withheld its vote in its last reply.
+   * Returns an upper bound on the time since a connected peer received a leader's message,
+   * provided that this was within 1 s of its last reply.
    */
   public long getLeaderSilenceNanos(int peer) {
     return context.getNowNanos() - peers[peer].leaderContactNanos;
