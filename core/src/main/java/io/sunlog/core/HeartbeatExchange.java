@@ -1,12 +1,11 @@
 package io.sunlog.core;
 
-import io.sunlog.core.execution.Applier;
 import io.sunlog.core.consensus.election.FastElection;
-import io.sunlog.core.consensus.election.LeaderSuspicion;
 import io.sunlog.core.consensus.leader.LeaderRole;
 import io.sunlog.core.consensus.lease.LeaseDuration;
 import io.sunlog.core.consensus.lease.Leases;
 import io.sunlog.core.consensus.replication.Replicator;
+import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.clock.ClockSample;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Timeouts;
@@ -32,7 +31,6 @@ record HeartbeatExchange(
     RevertDetector revertDetector,
     CommitGuard commitGuard,
     SnapshotOfferGate offerGate,
-    LeaderSuspicion suspicion,
     FastElection fastElection,
     LeaderRole leaderRole,
     Leases leases,
@@ -68,7 +66,7 @@ record HeartbeatExchange(
     boolean newStart = local.peers().getBootId(sender) != senderBootId;
     peerWatermarks.recordHeartbeat(sender, senderBootId, heartbeat);
     if (peerWatermarks.acceptsMessage(sender, heartbeat)) {
-      suspicion.recordHeartbeat(sender, senderBootId, heartbeat);
+      local.detector().recordHeartbeat(sender, senderBootId, heartbeat);
       local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
       recovery.recordHeartbeat(sender);
       if (recovery.getEpochGuard().sharesHistoryWith(sender)) {
@@ -178,7 +176,9 @@ record HeartbeatExchange(
     leases.recordHeartbeat(leaderRole.renewGrants());
   }
 
-  /** Replicas need not agree on the setting, as a lease rests only on the promises that were sent. */
+  /**
+   * Replicas need not agree on the setting, as a lease rests only on the promises that were sent.
+   */
   private long computeLeaseNanos() {
     return applier.getPolicy().leasesEnabled()
         ? LeaseDuration.computeNanos(context, local.peers(), leaderRole.isLeading())

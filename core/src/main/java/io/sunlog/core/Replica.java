@@ -183,7 +183,7 @@ public final class Replica {
     leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
     takeover = new RecoveryTakeover(context, local, applier, snapshotter);
     voter = new Voter(context, local, recovery, takeover);
-    suspicion = new LeaderSuspicion(context, local, recovery, leaderRole::getHandoffTarget);
+    suspicion = new LeaderSuspicion(context, local, recovery);
     candidate =
         new Candidate(
             context, local, recovery, voter, suspicion, takeover, leaderRole::startAfterElection);
@@ -264,7 +264,6 @@ public final class Replica {
             revertDetector,
             commitGuard,
             offerGate,
-            suspicion,
             fastElection,
             leaderRole,
             leases,
@@ -365,11 +364,13 @@ public final class Replica {
       }
       case BULK_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.BULK);
 
-      case DATA_STREAM_CLOSED -> {
-        witness.releaseGrantsSharedWith(peer);
-        suspicion.recordLinkEvent(peer, event);
+      case DATA_STREAM_CLOSED, CONNECT_FAILED -> {
+        if (event == LinkEvent.DATA_STREAM_CLOSED) {
+          witness.releaseGrantsSharedWith(peer);
+        }
+        local.elections().recordLinkEvent(peer, event);
+        local.detector().recordLinkEvent(peer, event);
       }
-      case CONNECT_FAILED -> suspicion.recordLinkEvent(peer, event);
       case PARTIAL_DATA_MESSAGE -> {
         recovery.recordTransferProgress(peer);
         if (suspicion.recordPartialMessage(peer)) {
@@ -509,6 +510,7 @@ public final class Replica {
   /** Handles timeouts. The host calls this about every 10 ms. */
   public void advanceTime(ClockReading now) {
     context.advanceClocks(now);
+    local.detector().advanceTime(leaderRole.getHandoffTarget());
     recovery.advanceTime();
     commitGuard.recordTermBoundaries();
     if (local.drain().isStarted()) {
@@ -523,7 +525,6 @@ public final class Replica {
             local.log().getQuorums().replicationQuorum());
     witness.advanceTime();
     leaderRole.advanceTime();
-    suspicion.advanceTime();
     if (!leaderRole.isLeading()) {
       candidate.advanceTime();
       follower.advanceTime();

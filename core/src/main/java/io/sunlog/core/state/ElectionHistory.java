@@ -58,7 +58,6 @@ public final class ElectionHistory {
 
   /** Takes a heartbeat that the peer table has recorded. */
   public void recordHeartbeat(int sender, Message.Heartbeat heartbeat) {
-    observer.recordHeartbeat(sender);
     heartbeat.monitoring().elections().forEach(this::addElection);
     if (bootIds[sender] != peers.getBootId(sender)) {
       bootIds[sender] = peers.getBootId(sender);

@@ -20,7 +20,6 @@ final class LeaderLossObserver {
   private final DiskWriter disk;
   private final TermState terms;
   private final PeerTable peers;
-  private final ReplicaContext.Stopwatch sinceLeaderHeartbeat;
 
   // The evidence since the leader's message with this number.
   private long leaderMessageCount;
@@ -34,13 +33,6 @@ final class LeaderLossObserver {
     this.disk = disk;
     this.terms = terms;
     this.peers = peers;
-    sinceLeaderHeartbeat = context.createStopwatch();
-  }
-
-  void recordHeartbeat(int sender) {
-    if (sender == terms.getLastMessageSender()) {
-      sinceLeaderHeartbeat.restart();
-    }
   }
 
   void recordLinkEvent(int peer, LinkEvent event) {
@@ -107,7 +99,7 @@ final class LeaderLossObserver {
       return LeaderLoss.Cause.LEADER_STOPPED;
     } else if (excluded) {
       return LeaderLoss.Cause.LEADER_SLOW;
-    } else if (!isSelf && sinceLeaderHeartbeat.hasElapsed(terms.getLeaderSilenceNanos() / 2)) {
+    } else if (!isSelf && peers.getHeartbeatAgeNanos(leader) >= terms.getLeaderSilenceNanos() / 2) {
       return LeaderLoss.Cause.LEADER_UNREACHABLE;
     } else if (handoffPending) {
       return LeaderLoss.Cause.HANDOFF_FAILED;

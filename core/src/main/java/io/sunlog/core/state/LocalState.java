@@ -23,6 +23,7 @@ public record LocalState(
     DiskWriter disk,
     TermState terms,
     PeerTable peers,
+    FailureDetector detector,
     SlowReplicas slowReplicas,
     Drain drain,
     ElectionHistory elections) {
@@ -73,6 +74,7 @@ public record LocalState(
         disk,
         terms,
         peers,
+        new FailureDetector(context, terms, peers),
         new SlowReplicas(context, peers),
         new Drain(context),
         new ElectionHistory(context, log, disk, terms, peers));

@@ -12,6 +12,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
+import io.sunlog.core.state.FailureDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -36,6 +37,7 @@ public final class Candidate {
   private static final long RANK_DELAY_NANOS = 300 * Timeouts.MILLISECOND;
   private static final long MAX_JITTER_NANOS = 100 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_VALIDITY_NANOS = 1500 * Timeouts.MILLISECOND;
+  private static final long STALL_DEMOTION_NANOS = 3000 * Timeouts.MILLISECOND;
 
   /** How long before the end of its vote withholding the best candidate starts its pre-vote. */
   private static final long PRE_VOTE_LEAD_NANOS = 300 * Timeouts.MILLISECOND;
@@ -63,7 +65,7 @@ public final class Candidate {
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
   private final ReplicaContext.Stopwatch sinceUnelectable;
-  private final VoterStalls stalls;
+  private final FailureDetector detector;
   private final ReplicaContext.Stopwatch sinceRecoveryConfirmation;
   private final ReplicaContext.Stopwatch sinceBetterPreVote;
 
@@ -100,7 +102,7 @@ public final class Candidate {
         };
     sinceResend = context.createStopwatch();
     sinceUnelectable = context.startStopwatch();
-    stalls = new VoterStalls(context, local);
+    detector = local.detector();
     sinceRecoveryConfirmation = context.createStopwatch();
     sinceBetterPreVote = context.createStopwatch();
     yieldedTerms = new long[context.getReplicaCount()];
@@ -122,7 +124,7 @@ public final class Candidate {
   }
 
   private boolean canVote(int peer) {
-    return stalls.isResponsive(peer) && peers.hasReportedHealthy(peer);
+    return detector.isResponsive(peer) && peers.hasReportedHealthy(peer);
   }
 
   /**
@@ -159,7 +161,9 @@ public final class Candidate {
     return new Candidacy(
         context.getSelf(),
         local.log().getLastPosition(),
-        stalls.hasRecentOwnStall() ? Candidacy.UNKNOWN_DISTANCE : leaderDistanceMillis);
+        detector.hasStalledWithin(STALL_DEMOTION_NANOS)
+            ? Candidacy.UNKNOWN_DISTANCE
+            : leaderDistanceMillis);
   }
 
   /** Lets this replica ask all replicas to elect it although data may be lost. */
@@ -169,7 +173,6 @@ public final class Candidate {
   }
 
   public void advanceTime() {
-    stalls.recordTick();
     if (!isElectable()) {
       sinceUnelectable.restart();
     }
@@ -182,7 +185,7 @@ public final class Candidate {
     } else if (preVote == null
         || !preVote.request.equals(request)
         || preVote.sinceStart.hasElapsed(
-            PRE_VOTE_VALIDITY_NANOS + stalls.computeReplyDelayNanos())) {
+            PRE_VOTE_VALIDITY_NANOS + detector.computeReplyDelayNanos())) {
       preVote = new Ballot(request, context.startStopwatch());
       recordGrant(preVote, context.getSelf());
       requestMissingGrants(preVote);
@@ -217,7 +220,7 @@ public final class Candidate {
     if (request.preVote()
         && request.term() == terms.getTerm() + 1
         && request.term() > yieldedTerms[sender]
-        && terms.allowsPreVote()
+        && detector.allowsPreVote()
         && peers.isConnected(
             sender, heartbeat -> heartbeat.getCandidacy(sender).isBetterThan(getCandidacy()))) {
       yieldedTerms[sender] = request.term();
@@ -248,7 +251,7 @@ public final class Candidate {
 
   private void dropObsoleteBallots() {
     if (preVote != null
-        && (!terms.allowsPreVote() || preVote.request.term() != terms.getTerm() + 1)) {
+        && (!detector.allowsPreVote() || preVote.request.term() != terms.getTerm() + 1)) {
       preVote = null;
     }
     if (vote != null
@@ -258,7 +261,7 @@ public final class Candidate {
   }
 
   private Message.@Nullable VoteRequest createDuePreVote() {
-    if (!terms.allowsPreVote() || takeover.isInProgress() || isAwaitingVotes()) {
+    if (!detector.allowsPreVote() || takeover.isInProgress() || isAwaitingVotes()) {
       return null;
     }
     boolean recoveryConfirmed =
@@ -274,7 +277,7 @@ public final class Candidate {
       observePeerTerms();
     }
     int rank = countBetterCandidates(unanimous);
-    long replyDelayNanos = stalls.computeReplyDelayNanos();
+    long replyDelayNanos = detector.computeReplyDelayNanos();
     long rankDelayNanos =
         rank == 0 ? 0 : LOWER_RANK_DELAY_NANOS + rank * (RANK_DELAY_NANOS + replyDelayNanos);
     long delayNanos = Timeouts.MAX_LEASE_NANOS + jitterNanos + rankDelayNanos;
@@ -333,7 +336,7 @@ public final class Candidate {
     int better = ReplicaSets.EMPTY;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
-      if (heartbeat == null || !stalls.isResponsive(peer)) {
+      if (heartbeat == null || !detector.isResponsive(peer)) {
         continue;
       }
       if ((unanimous || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {

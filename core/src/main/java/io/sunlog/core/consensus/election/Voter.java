@@ -8,6 +8,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
+import io.sunlog.core.state.FailureDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.DiskWriter;
@@ -26,6 +27,7 @@ public final class Voter {
 
   private final ReplicaContext context;
   private final TermState terms;
+  private final FailureDetector detector;
   private final ReplicatedLog log;
   private final Metadata metadata;
   private final DiskWriter disk;
@@ -46,6 +48,7 @@ public final class Voter {
       ReplicaContext context, LocalState local, Recovery recovery, RecoveryTakeover takeover) {
     this.context = context;
     this.terms = local.terms();
+    this.detector = local.detector();
     this.log = local.log();
     this.metadata = local.metadata();
     this.disk = local.disk();
@@ -165,7 +168,7 @@ public final class Voter {
   }
 
   private boolean isAcceptable(Message.VoteRequest request) {
-    return (request.preVote() ? terms.allowsPreVote() : terms.allowsVote())
+    return (request.preVote() ? detector.allowsPreVote() : terms.allowsVote())
         && acceptsLog(request.lastPosition())
         && (request.bootIds().isEmpty()
             ? mayVoteAsVoter(request.term(), request.lastPosition())

@@ -4,13 +4,16 @@ import io.sunlog.core.consensus.replication.Replicator;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Bootstrap;
 import io.sunlog.core.recovery.CommitWitnesses;
+import io.sunlog.core.state.FailureDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.SlowReplicas;
 import io.sunlog.core.tuning.Observation;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +33,13 @@ final class LeaderHealth {
   private final Replicator replicator;
   private final RejoinWait rejoinWait;
   private final LinkHealth links;
-  private final RecentStall stall;
+  private final FailureDetector detector;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceApplied;
   private final ReplicaContext.Stopwatch sinceSample;
+  private final ReplicaContext.Stopwatch sinceDiskProgress;
 
   private boolean bootstrapComplete;
   private long observedCommitIndex;
@@ -54,22 +58,74 @@ final class LeaderHealth {
     this.applier = applier;
     this.replicator = replicator;
     links = new LinkHealth(context, local, replicator.createLinkBacklogs());
-    stall = new RecentStall(context);
+    detector = local.detector();
     rejoinWait = new RejoinWait(context, local, replicator, firstEntry);
     sinceCommitProgress = context.startStopwatch();
     sinceCommit = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceApplied = context.startStopwatch();
     sinceSample = context.startStopwatch();
+    sinceDiskProgress = context.startStopwatch();
   }
 
   LinkHealth getLinks() {
     return links;
   }
 
+  /** Returns the most severe reason to replace this leader, or null. Call it at each tick. */
+  @Nullable Impairment findImpairment() {
+    if (!local.disk().isStalled()) {
+      sinceDiskProgress.restart();
+    }
+    String reason = findReasonToStepDown();
+    if (reason != null) {
+      return Impairment.ofLostQuorum(reason);
+    } else if (links.checkBacklog()) {
+      return reportSlowLinks();
+    } else if (lacksOnlyWitnesses()) {
+      return Impairment.ofOwnFault("slow leader", "too few peers reply to the leader", false);
+    } else if (local.disk().isStalled() || isLimitedByOwnDisk()) {
+      boolean resigns = sinceDiskProgress.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS);
+      return Impairment.ofOwnFault(
+          "slow disk", resigns ? "its disk has stalled" : "the leader's disk is too slow", resigns);
+    } else if (isReplayingLog()) {
+      return Impairment.ofOwnFault("log replay", "the leader is still replaying its log", false);
+    }
+    return findSlowness();
+  }
+
+  /** This leader, and the peers that have failed a probe, leave the next election to others. */
+  private Impairment reportSlowLinks() {
+    local.slowReplicas().recordLinkBacklog();
+    context.multicastMessage(links.getSlowSenders(), new Message.LinkProbeFailure());
+    return new Impairment(
+        "slow leader",
+        "writes queue on the leader's links",
+        links.getFasterReceivers(),
+        ~links.getSlowSenders(),
+        true);
+  }
+
+  /** If the faster neighbors are excluded from leading, they only show that this leader is slow. */
+  private @Nullable Impairment findSlowness() {
+    SlowReplicas slowReplicas = local.slowReplicas();
+    int faster = slowReplicas.findSuccessors(context.getSelf());
+    if (faster == ReplicaSets.EMPTY) {
+      return null;
+    }
+    int excluded = applier.getPolicy().excludedLeaders();
+    int punctual = local.peers().findPeers(peer -> !slowReplicas.hasLateResponses(peer));
+    int acceptable = (faster & excluded) == ReplicaSets.EMPTY ? ReplicaSets.EMPTY : punctual;
+    return new Impairment(
+        "slow leader",
+        "the leader responds slowly",
+        faster,
+        ReplicaSets.contains(excluded, context.getSelf()) ? acceptable : acceptable & ~excluded,
+        false);
+  }
+
   /** Returns why this leader cannot commit, or null if it can. */
-  @Nullable String findReasonToStepDown() {
-    stall.recordTick();
+  private @Nullable String findReasonToStepDown() {
     sampleLastIndex();
     boolean committing =
         log.getCommitIndex() != observedCommitIndex || log.getCommitIndex() == log.getLastIndex();
@@ -92,10 +148,11 @@ final class LeaderHealth {
     if (hasLostWitnesses(WITNESS_TIMEOUT_NANOS)) {
       return "too few peers reply for its commits to survive a rollback";
     }
-    if (sinceCommitProgress.hasElapsed(stall.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
+    if (sinceCommitProgress.hasElapsed(
+        detector.extendTimeout(Timeouts.COMMIT_STALL_TIMEOUT_NANOS))) {
       return "the commit index has stopped at " + observedCommitIndex;
     }
-    if (sinceSample.hasElapsed(stall.extendTimeout(MAX_COMMIT_LATENCY_NANOS))) {
+    if (sinceSample.hasElapsed(detector.extendTimeout(MAX_COMMIT_LATENCY_NANOS))) {
       return "the commit of index %d is late, and only its peers reach an election quorum"
           .formatted(sampledLastIndex);
     }
@@ -106,7 +163,7 @@ final class LeaderHealth {
   }
 
   /** Returns whether a replication quorum replies in time, but too few other replicas do. */
-  boolean lacksOnlyWitnesses() {
+  private boolean lacksOnlyWitnesses() {
     PeerTable peers = local.peers();
     // The predecessor's last heartbeat can be from before it lost its own witnesses.
     return hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)
@@ -122,7 +179,7 @@ final class LeaderHealth {
   private boolean hasLostWitnesses(long timeoutNanos) {
     CommitWitnesses witnesses = replicator.getWitnesses();
     PeerTable peers = local.peers();
-    return witnesses.getAgeNanos() >= stall.extendTimeout(timeoutNanos)
+    return witnesses.getAgeNanos() >= detector.extendTimeout(timeoutNanos)
         && 1 + peers.countPeers(peer -> peers.getRoundTripMicros(peer) != Observation.UNREACHABLE)
             < witnesses.getQuorum();
   }
@@ -141,7 +198,7 @@ final class LeaderHealth {
   }
 
   private long getReplyTimeoutNanos() {
-    return stall.extendTimeout(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS);
+    return detector.extendTimeout(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS);
   }
 
   /**
@@ -154,7 +211,7 @@ final class LeaderHealth {
   }
 
   /** Returns whether commits wait for followers that another leader could feed faster. */
-  boolean isLimitedByOwnDisk() {
+  private boolean isLimitedByOwnDisk() {
     return sinceCommit.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS)
         && replicator.isReadingSlowly();
   }
@@ -163,7 +220,7 @@ final class LeaderHealth {
    * Returns whether this leader has long been unable to append, because it has yet to apply many
    * committed entries. The longest log wins an election after a restart, however old its snapshot.
    */
-  boolean isReplayingLog() {
+  private boolean isReplayingLog() {
     if (log.getBytesAfter(applier.getAppliedIndex()) - log.getBytesAfter(log.getCommitIndex())
         < context.getLimits().maxBacklogBytes()) {
       sinceApplied.restart();

@@ -30,6 +30,9 @@ public final class LeaderRole {
 
   private static final long[] NO_GRANTS = {};
 
+  private static final Impairment DRAIN =
+      Impairment.ofOwnFault("draining leader", "the leader is draining", false);
+
   private final ReplicaContext context;
   private final LocalState local;
   private final TermState terms;
@@ -41,7 +44,6 @@ public final class LeaderRole {
   private final LeaseHolder holder;
   private final ProposalRouter proposals;
   private final ReplicaContext.Stopwatch sinceHandoff;
-  private final ReplicaContext.Stopwatch sinceDiskProgress;
 
   /** Outlives a handoff, for as long as this replica retransmits its tail. */
   private @Nullable Leadership leadership;
@@ -69,7 +71,6 @@ public final class LeaderRole {
     local.log().addListener(handoff);
     proposals = new ProposalRouter(context, local, holder);
     sinceHandoff = context.createStopwatch();
-    sinceDiskProgress = context.startStopwatch();
   }
 
   /** Returns whether this replica is the one that may append to the current term. */
@@ -242,9 +243,6 @@ public final class LeaderRole {
   }
 
   public void advanceTime() {
-    if (!local.disk().isStalled()) {
-      sinceDiskProgress.restart();
-    }
     if (leadership == null) {
       return;
     }
@@ -305,64 +303,52 @@ public final class LeaderRole {
   private void runLeaderTasks(Leadership active) {
     Replicator replicator = active.getReplicator();
     IntPredicate isEligible = peer -> handoff.findRefusalReason(replicator, peer) == null;
-    String reason =
-        recovery.getEpochGuard().isIdentificationDue()
-            ? "all replicas will elect a leader, which gives the upgraded log its epoch"
-            : active.getHealth().findReasonToStepDown();
-    if (reason != null) {
-      resignLeadership(active, reason);
-    } else if (active.getHealth().getLinks().checkBacklog()) {
-      leaveSlowLinks(active, isEligible);
-    } else if (active.getHealth().lacksOnlyWitnesses()) {
-      int target = findSuccessor(isEligible);
-      if (target != Membership.NO_REPLICA) {
-        tuner.recordForcedMove(target, "slow leader");
-        handOff(replicator, target, "too few peers reply to the leader");
-      }
-    } else if (local.disk().isStalled() || active.getHealth().isLimitedByOwnDisk()) {
-      int target = findSuccessor(isEligible);
-      if (target != Membership.NO_REPLICA) {
-        tuner.recordForcedMove(target, "slow disk");
-        handOff(replicator, target, "the leader's disk is too slow");
-      } else if (sinceDiskProgress.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS)) {
-        stepDown(replicator, "its disk has stalled");
-      }
-    } else if (active.getHealth().isReplayingLog()) {
-      int target = findSuccessor(isEligible);
-      if (target != Membership.NO_REPLICA) {
-        tuner.recordForcedMove(target, "log replay");
-        handOff(replicator, target, "the leader is still replaying its log");
-      }
-    } else if (!handOffIfSlow(replicator, isEligible)
-        && !leaveIfRevocationIsBlocked(active, isEligible)
+    if (recovery.getEpochGuard().isIdentificationDue()) {
+      resignLeadership(
+          active, "all replicas will elect a leader, which gives the upgraded log its epoch");
+    } else if (!leaveIfImpaired(active, active.getHealth().findImpairment(), isEligible)
+        && !leaveIfImpaired(active, findBlockedRevocation(active), isEligible)
         && replicator.isEstablished()) {
       active.appendDueEntries();
       active.getGrantor().advanceTime();
-      if ((!local.drain().isStarted() || !handOffForDrain(active, isEligible))
+      boolean draining = local.drain().isStarted() && !active.getGrantor().delaysHandoff();
+      if (!leaveIfImpaired(active, draining ? DRAIN : null, isEligible)
           && active.isPolicyCurrent()) {
         followPlan(active, isEligible);
       }
     }
   }
 
-  private void leaveSlowLinks(Leadership active, IntPredicate isEligible) {
-    local.slowReplicas().recordLinkBacklog();
-    LinkHealth links = active.getHealth().getLinks();
-    context.multicastMessage(links.getSlowSenders(), new Message.LinkProbeFailure());
+  /**
+   * Writes to a grant's scopes wait for a release, and a peer that reaches an election quorum
+   * reaches one of the witnesses.
+   */
+  private @Nullable Impairment findBlockedRevocation(Leadership active) {
+    return active.getGrantor().isRevocationBlocked()
+        ? Impairment.ofOwnFault(
+            "unreachable witnesses",
+            "no witness of a grant replies to the leader",
+            local.peers().canElectWithoutThisReplica())
+        : null;
+  }
+
+  /** Returns whether it has handed off or stepped down. */
+  private boolean leaveIfImpaired(
+      Leadership active, @Nullable Impairment impairment, IntPredicate isEligible) {
+    if (impairment == null) {
+      return false;
+    }
+    PeerTable peers = local.peers();
     int target =
-        findSuccessor(
-            isEligible.and(peer -> ReplicaSets.contains(links.getFasterReceivers(), peer)));
-    if (target == Membership.NO_REPLICA || isExcludedLeader(target)) {
-      target =
-          findSuccessor(
-              isEligible.and(peer -> !ReplicaSets.contains(links.getSlowSenders(), peer)));
+        impairment.selectSuccessor(
+            peers, peers.findPeers(isEligible), applier.getPolicy().excludedLeaders());
+    if (target != Membership.NO_REPLICA) {
+      tuner.recordForcedMove(target, impairment.label());
+      handOff(active.getReplicator(), target, impairment.reason());
+    } else if (impairment.resigns()) {
+      resignLeadership(active, impairment.reason());
     }
-    if (target == Membership.NO_REPLICA) {
-      resignLeadership(active, "writes queue on its links");
-    } else {
-      tuner.recordForcedMove(target, "slow leader");
-      handOff(active.getReplicator(), target, "writes queue on the leader's links");
-    }
+    return !isLeading();
   }
 
   /** Steps down so that another replica is elected, although this one has the longest log. */
@@ -373,67 +359,6 @@ public final class LeaderRole {
       // Heartbeats carry the term past the queued appends, which the followers then ignore.
       terms.observeTerm(terms.getTerm() + 1);
     }
-  }
-
-  /** Returns whether it has handed off. Neither the controller nor a pin can prevent that. */
-  private boolean handOffIfSlow(Replicator replicator, IntPredicate isEligible) {
-    int successors = local.slowReplicas().findSuccessors(context.getSelf());
-    int target =
-        findSuccessor(peer -> ReplicaSets.contains(successors, peer) && isEligible.test(peer));
-    if (target != Membership.NO_REPLICA && isExcludedLeader(target)) {
-      // The neighbors only show that this leader is slow.
-      target = findSuccessor(isEligible.and(peer -> !local.slowReplicas().hasLateResponses(peer)));
-    }
-    if (target == Membership.NO_REPLICA
-        || (isExcludedLeader(target) && !isExcludedLeader(context.getSelf()))) {
-      return false;
-    }
-    tuner.recordForcedMove(target, "slow leader");
-    handOff(replicator, target, "the leader responds slowly");
-    return true;
-  }
-
-  /**
-   * Returns whether it has handed off or stepped down. Writes to a grant's scopes wait for a
-   * release, and a peer that reaches an election quorum reaches one of the witnesses.
-   */
-  private boolean leaveIfRevocationIsBlocked(Leadership active, IntPredicate isEligible) {
-    if (!active.getGrantor().isRevocationBlocked()) {
-      return false;
-    }
-    String reason = "no witness of a grant replies to the leader";
-    int target = findSuccessor(isEligible);
-    if (target != Membership.NO_REPLICA) {
-      tuner.recordForcedMove(target, "unreachable witnesses");
-      handOff(active.getReplicator(), target, reason);
-    } else if (local.peers().canElectWithoutThisReplica()) {
-      resignLeadership(active, reason);
-    }
-    return !isLeading();
-  }
-
-  /** Returns the nearest eligible peer, which is excluded from leading only if all of them are. */
-  private int findSuccessor(IntPredicate isEligible) {
-    int permitted =
-        local.peers().findNearestPeer(peer -> !isExcludedLeader(peer) && isEligible.test(peer));
-    return permitted != Membership.NO_REPLICA
-        ? permitted
-        : local.peers().findNearestPeer(isEligible);
-  }
-
-  private boolean isExcludedLeader(int replica) {
-    return applier.getPolicy().excludesLeader(replica);
-  }
-
-  /** Returns false if the handoff is not possible yet. */
-  private boolean handOffForDrain(Leadership active, IntPredicate isEligible) {
-    int target = findSuccessor(isEligible);
-    if (target == Membership.NO_REPLICA || active.getGrantor().delaysHandoff()) {
-      return false;
-    }
-    tuner.recordForcedMove(target, "draining leader");
-    handOff(active.getReplicator(), target, "the leader is draining");
-    return true;
   }
 
   private void followPlan(Leadership active, IntPredicate isEligible) {

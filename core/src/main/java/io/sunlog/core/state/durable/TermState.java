@@ -8,8 +8,6 @@ import io.sunlog.core.tuning.Plan;
 
 /** The current term, and what this replica knows of its leader. */
 public final class TermState {
-  private static final long PRE_VOTE_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final Metadata metadata;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -19,7 +17,6 @@ public final class TermState {
   private final ReplicaContext.Stopwatch sinceTermStart;
   private final ReplicaContext.Stopwatch sinceVote;
   private long leaseNanos = Timeouts.MAX_LEASE_NANOS;
-  private long stallAllowanceNanos;
   private long leaderMessageCount;
   private int lastMessageSender = Membership.NO_REPLICA;
   private long lastFastTerm = -1;
@@ -174,21 +171,7 @@ public final class TermState {
     return sinceLeaderMessage.hasElapsed(timeoutNanos) && hasRunFor(timeoutNanos);
   }
 
-  /**
-   * Returns whether a pre-vote may be asked for or granted. It changes no state, so it need not
-   * wait for the leases to expire, and its round trip adds nothing to an outage.
-   */
-  public boolean allowsPreVote() {
-    return sinceLeaderMessage.hasElapsed(Math.max(PRE_VOTE_TIMEOUT_NANOS, stallAllowanceNanos))
-        && hasRunFor(Timeouts.MAX_LEASE_NANOS);
-  }
-
-  /** Sets the silence that may be only a stall of the leader, and so allows no pre-vote. */
-  public void setStallAllowanceNanos(long stallAllowanceNanos) {
-    this.stallAllowanceNanos = stallAllowanceNanos;
-  }
-
-  private boolean hasRunFor(long timeoutNanos) {
+  public boolean hasRunFor(long timeoutNanos) {
     return sinceStart.hasElapsed(timeoutNanos);
   }
 

@@ -33,6 +33,7 @@ public final class PeerTable {
     int roundTripMicros = Integer.MAX_VALUE;
     long bootId;
     long heartbeatCount;
+    long heartbeatArrivalNanos;
     long leaderContactNanos;
     long stallNanos;
     long stallEndNanos;
@@ -108,6 +109,7 @@ public final class PeerTable {
       peer.bootId = bootId;
       peer.heartbeat = heartbeat;
       peer.heartbeatCount++;
+      peer.heartbeatArrivalNanos = context.getNowNanos();
       requestRates.recordLoad(sender, heartbeat.load());
     }
   }
@@ -176,6 +178,13 @@ public final class PeerTable {
     return peers[peer].heartbeatCount;
   }
 
+  /** Returns the time since the last heartbeat of {@code peer} arrived. */
+  public long getHeartbeatAgeNanos(int peer) {
+    return peers[peer].heartbeat == null
+        ? Long.MAX_VALUE
+        : context.getNowNanos() - peers[peer].heartbeatArrivalNanos;
+  }
+
   public Message.@Nullable Heartbeat getLastHeartbeat(int peer) {
     return peers[peer].heartbeat;
   }
@@ -219,8 +228,8 @@ public final class PeerTable {
   }
 
   /**
-   * Returns an upper bound on the time since a connected peer received a leader's message,
-   * provided that this was within 1 s of its last reply.
+   * Returns an upper bound on the time since a connected peer received a leader's message, provided
+   * that this was within 1 s of its last reply.
    */
   public long getLeaderSilenceNanos(int peer) {
     return context.getNowNanos() - peers[peer].leaderContactNanos;
