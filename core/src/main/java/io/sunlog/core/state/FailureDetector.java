@@ -14,8 +14,8 @@ import io.sunlog.core.tuning.Observation;
  * Tells a failed replica from a stalled one, by its link events, its silence and recent stalls. A
  * wrong verdict can cost time but not safety.
  *
- * <p>Replicas run the same load on similar machines, so this replica's own stalls predict those of
- * its peers. See journal/failure-detector.md.
+ * <p>Replicas run the same load on similar machines, so the stalls of two of them predict the
+ * leader's. See journal/failure-detector.md.
  */
 public final class FailureDetector {
   private static final long SILENCE_TIMEOUT_NANOS = 250 * Timeouts.MILLISECOND;
@@ -141,7 +141,7 @@ public final class FailureDetector {
     return leader != Membership.NO_REPLICA
             && leader != context.getSelf()
             && messageTerm == terms.getTerm()
-            && (hasProcessEnded(leader) || isSilenceTooLong())
+            && (hasProcessEnded(leader) || (silenceNanos >= SILENCE_TIMEOUT_NANOS && isSilenceTooLong()))
         ? leader
         : Membership.NO_REPLICA;
   }
@@ -152,10 +152,11 @@ public final class FailureDetector {
    */
   public boolean allowsPreVote() {
     int leader = findLeader();
-    boolean mayBeStalled = leader != Membership.NO_REPLICA && !hasProcessEnded(leader);
-    return terms.getLeaderSilenceNanos()
-            >= Math.max(PRE_VOTE_TIMEOUT_NANOS, mayBeStalled ? allowanceNanos : 0)
-        && terms.hasRunFor(Timeouts.MAX_LEASE_NANOS);
+    return terms.isLeaderSilentFor(PRE_VOTE_TIMEOUT_NANOS)
+        && terms.hasRunFor(Timeouts.MAX_LEASE_NANOS)
+        && (leader == Membership.NO_REPLICA
+            || hasProcessEnded(leader)
+            || terms.getLeaderSilenceNanos() >= computeSharedAllowanceNanos());
   }
 
   /** Returns whether every follower that has lost the leader should have reported that by now. */
@@ -203,6 +204,22 @@ public final class FailureDetector {
    */
   public long extendTimeout(long timeoutNanos) {
     return timeoutNanos + (hasStalledWithin(timeoutNanos) ? ownStallNanos : 0);
+  }
+
+  public int getAllowanceMillis() {
+    return (int) (allowanceNanos / Timeouts.MILLISECOND);
+  }
+
+  /** Stalls that no peer shares, such as those of a process that has just started, predict none. */
+  private long computeSharedAllowanceNanos() {
+    long peerMillis = 0;
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+      if (heartbeat != null && peers.getHeartbeatAgeNanos(peer) < PeerTable.MAX_STALL_NANOS) {
+        peerMillis = Math.max(peerMillis, heartbeat.election().allowanceMillis());
+      }
+    }
+    return Math.min(allowanceNanos, peerMillis * Timeouts.MILLISECOND);
   }
 
   /** An election waits for a stalled voter only while it lacks a quorum without such voters. */
@@ -291,7 +308,7 @@ public final class FailureDetector {
   }
 
   private boolean isSilenceTooLong() {
-    long stallNanos = Math.max(allowanceNanos, 2 * getLongestRecentGapNanos());
+    long stallNanos = Math.max(computeSharedAllowanceNanos(), 2 * getLongestRecentGapNanos());
     int backoffFactor = sinceFalseSuspicion.hasElapsed(BACKOFF_DURATION_NANOS) ? 1 : 2;
     long timeoutNanos = Math.max(backoffFactor * SILENCE_TIMEOUT_NANOS, stallNanos);
     return silenceNanos >= timeoutNanos + computeTakeoverNanos();

@@ -294,7 +294,7 @@ public final class MessageGenerator {
         random.nextBoolean()
             ? Candidacy.NONE
             : new Candidacy(random.nextInt(replicaCount), nextPosition(), random.nextInt(1000)),
-        new ElectionState(random.nextInt(-1, replicaCount), random.nextBoolean()),
+        new ElectionState(random.nextInt(-1, replicaCount), random.nextBoolean(), random.nextInt(3000)),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
         IntStream.generate(this::nextSmallCount).limit(replicaCount).toArray(),
         random.nextLong(),

@@ -85,6 +85,19 @@ class FailoverTest extends Scenario {
   }
 
   @Test
+  void stallOfOneFollowerDelaysNoElection() {
+    startLoadedCluster(TOKYO_1);
+    getReplica(TOKYO_2).pauseProcess();
+    cluster.runFor(ofMillis(400));
+    getReplica(TOKYO_2).resumeProcess();
+    cluster.runFor(ofSeconds(1));
+
+    getReplica(TOKYO_1).pauseProcess();
+
+    assertFirstCommitWithin(ofMillis(680));
+  }
+
+  @Test
   void pauseJustAfterAFastElectionIsDetectedAsSoon() {
     startCluster();
     getReplica(TOKYO_1).killProcess();

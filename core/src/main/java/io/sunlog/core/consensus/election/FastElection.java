@@ -69,7 +69,7 @@ public final class FastElection {
   }
 
   public ElectionState getState() {
-    return new ElectionState(terms.getSuspect(), terms.isFastTerm());
+    return new ElectionState(terms.getSuspect(), terms.isFastTerm(), local.detector().getAllowanceMillis());
   }
 
   /** Returns whether the peers need a heartbeat at once, because {@code last} is outdated. */

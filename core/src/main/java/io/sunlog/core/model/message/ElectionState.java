@@ -9,7 +9,8 @@ import io.sunlog.core.model.support.Wire;
  * @param suspect the leader of the sender's term that it considers failed, or {@link
  *     Membership#NO_REPLICA}
  * @param fastTerm whether a fast ballot began the sender's term
+ * @param allowanceMillis the silence of a leader that the sender's own stalls would explain
  */
-public record ElectionState(@Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm) {
-  public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false);
+public record ElectionState(@Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm, int allowanceMillis) {
+  public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false, 0);
 }
