@@ -31,7 +31,11 @@ final class VoteLeaseTimeout {
   /** Records the reply of {@code peer} to the heartbeat that was sent at {@code sentNanos}. */
   void recordReply(int peer, long sentNanos) {
     TermState terms = local.terms();
-    if (terms.allowsVote() || !terms.isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)) {
+    // The leader's last messages may have been queued during a stall.
+    boolean mayLackLeader =
+        terms.isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
+            || local.detector().hasStalledWithin(Timeouts.HEARTBEAT_INTERVAL_NANOS);
+    if (terms.allowsVote() || !mayLackLeader) {
       return;
     }
     if (!terms.arePromisesSuspended()) {

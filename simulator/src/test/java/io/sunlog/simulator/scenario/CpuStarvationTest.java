@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.core.tuning.TuningPolicy;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
@@ -102,9 +103,8 @@ class CpuStarvationTest extends LivenessScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
   }
 
-  /** The withholding of its vote ends only in its fourth running period. */
+  /** It shows its stall, grants the pre-vote and votes in three successive running periods. */
   @Test
-  @ExpectedToFail(value = "HANG-24", withExceptions = AssertionError.class)
   void voterThatStallsForNearlyThreeSecondsDoesNotDelayTheElection() {
     startCluster();
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
@@ -112,6 +112,21 @@ class CpuStarvationTest extends LivenessScenario {
     startStalls(LONDON_1, 2800, 8);
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2, LONDON_1));
+  }
+
+  @ParameterizedTest(name = "{0} voters, for {1} ms after each {2} ms, with leases: {3}")
+  @CsvSource({"1, 1500, 8, false", "1, 3000, 8, false", "2, 2200, 50, false", "2, 3000, 50, true", "4, 2200, 150, true", "5, 2000, 200, false"})
+  void votersThatStallForSecondsElectALeaderWithinTenSeconds(int voterCount, int stallMillis, int runMillis, boolean leases) {
+    builder.setPolicy(leases ? TuningPolicy.AUTOMATIC_WITH_LEASES : TuningPolicy.AUTOMATIC);
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    for (int voter = SEOUL; voter < SEOUL + voterCount; voter++) {
+      startStalls(voter, stallMillis - 20 * (voter - SEOUL), runMillis);
+    }
+    cluster.runFor(MAX_WRITE_GAP);
+
+    assertThat(getEvents(ELECTION_WON)).isNotEmpty();
   }
 
   @Test

@@ -342,7 +342,8 @@ public final class Candidate {
       if ((unanimous || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {
         better |= ReplicaSets.of(peer);
       }
-      if (heartbeat.bestPeer().isBetterThan(own)) {
+      // After a stall, queued replies make a failed replica seem connected.
+      if (peers.getRecentStallNanos(peer) == 0 && heartbeat.bestPeer().isBetterThan(own)) {
         better |= ReplicaSets.of(heartbeat.bestPeer().replica());
       }
     }

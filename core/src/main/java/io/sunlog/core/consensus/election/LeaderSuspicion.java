@@ -69,7 +69,6 @@ public final class LeaderSuspicion {
     int leader = detector.findFailedLeader();
     terms.setSuspect(Membership.NO_REPLICA);
     if (leader != Membership.NO_REPLICA
-        && terms.getLeaderSilenceNanos() < Timeouts.MAX_LEASE_NANOS
         && isAbleToVote()
         && !recovery.getEpochGuard().isIdentificationDue()) {
       terms.setSuspect(leader);
