@@ -142,7 +142,8 @@ public final class FailureDetector {
             && leader != context.getSelf()
             && messageTerm == terms.getTerm()
             && silenceNanos < Timeouts.MAX_LEASE_NANOS
-            && (hasProcessEnded(leader) || (silenceNanos >= SILENCE_TIMEOUT_NANOS && isSilenceTooLong()))
+            && (hasProcessEnded(leader)
+                || (silenceNanos >= SILENCE_TIMEOUT_NANOS && isSilenceTooLong()))
         ? leader
         : Membership.NO_REPLICA;
   }
@@ -180,8 +181,11 @@ public final class FailureDetector {
 
   /** Returns whether {@code peer} is connected, or expected to answer after a stall. */
   public boolean isResponsive(int peer) {
-    return peers.isConnected(peer) || getAwaitedStallNanos(peer) > 0
-        || (!peers.isExcluded(peer) && !ReplicaSets.contains(closedStreams, peer) && peers.hasRepliedWithin(peer, computeSharedAllowanceNanos()));
+    return peers.isConnected(peer)
+        || getAwaitedStallNanos(peer) > 0
+        || (!peers.isExcluded(peer)
+            && !ReplicaSets.contains(closedStreams, peer)
+            && peers.hasRepliedWithin(peer, computeSharedAllowanceNanos()));
   }
 
   /**

@@ -111,7 +111,9 @@ public final class MessageGenerator {
             random.nextBoolean()),
         new Message.VoteReply(nextCount(), random.nextBoolean(), random.nextLong(), nextMark()),
         new Message.FastVote(
-            new FastBallot(nextCount(), nextReplica(), nextPosition(), nextBootIds()), random.nextBoolean(), nextMark()),
+            new FastBallot(nextCount(), nextReplica(), nextPosition(), nextBootIds()),
+            random.nextBoolean(),
+            nextMark()),
         nextAppend().withRelayRecipients(random.nextInt(2)),
         new Message.RelayedAppend(0, random.nextLong(), nextAppend()),
         new Message.AppendAccepted(
@@ -294,7 +296,8 @@ public final class MessageGenerator {
         random.nextBoolean()
             ? Candidacy.NONE
             : new Candidacy(random.nextInt(replicaCount), nextPosition(), random.nextInt(1000)),
-        new ElectionState(random.nextInt(-1, replicaCount), random.nextBoolean(), random.nextInt(3000)),
+        new ElectionState(
+            random.nextInt(-1, replicaCount), random.nextBoolean(), random.nextInt(3000)),
         IntStream.generate(() -> nextSmallCount() - 1).limit(replicaCount).toArray(),
         IntStream.generate(this::nextSmallCount).limit(replicaCount).toArray(),
         random.nextLong(),

@@ -1,8 +1,8 @@
 package io.sunlog.simulator.campaign;
 
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.LeaseMode;
 import io.sunlog.core.tuning.TuningPolicy;
-import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedCluster;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -81,7 +81,8 @@ final class MachineFaults {
             ? cluster.getConfiguredPolicy().leaseMode()
             : LeaseMode.WITH_CLOCK_TOKEN;
     LeaseMode mode = policy.leasesEnabled() ? LeaseMode.NEVER : enabledMode;
-    replica.setConfiguredPolicy(policy.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
+    replica.setConfiguredPolicy(
+        policy.withValue(TuningPolicy.Setting.LEASES_ENABLED, mode.getCode()));
     replica.restartProcess();
   }
 

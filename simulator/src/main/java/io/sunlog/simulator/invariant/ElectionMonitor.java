@@ -62,7 +62,8 @@ final class ElectionMonitor {
     FastBallot ballot = vote.ballot();
     votersByFastBallot.merge(ballot, ReplicaSets.of(voter), (first, second) -> first | second);
     if (!vote.voteLeased()) {
-      unleasedVotersByFastBallot.merge(ballot, ReplicaSets.of(voter), (first, second) -> first | second);
+      unleasedVotersByFastBallot.merge(
+          ballot, ReplicaSets.of(voter), (first, second) -> first | second);
     }
     if (voter != self) {
       return;
@@ -97,7 +98,9 @@ final class ElectionMonitor {
     int electionQuorum = count - Math.min(2, (count - 1) / 2);
     int fastQuorum = count - Math.min(1, (count - 1) / 2);
     boolean leased =
-        fast && ReplicaSets.countMembers(unleasedVotersByFastBallot.getOrDefault(ballot, 0)) < electionQuorum;
+        fast
+            && ReplicaSets.countMembers(unleasedVotersByFastBallot.getOrDefault(ballot, 0))
+                < electionQuorum;
     int requiredCount = !promotion.isVoter() ? count : leased ? fastQuorum : electionQuorum;
     if (voteCount < requiredCount) {
       throw new InvariantViolation(

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.tuning.TuningPolicy;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
@@ -11,6 +10,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -115,8 +115,16 @@ class CpuStarvationTest extends LivenessScenario {
   }
 
   @ParameterizedTest(name = "{0} voters, for {1} ms after each {2} ms, with leases: {3}")
-  @CsvSource({"1, 1500, 8, false", "1, 3000, 8, false", "2, 2200, 50, false", "2, 3000, 50, true", "4, 2200, 150, true", "5, 2000, 200, false"})
-  void votersThatStallForSecondsElectALeaderWithinTenSeconds(int voterCount, int stallMillis, int runMillis, boolean leases) {
+  @CsvSource({
+    "1, 1500, 8, false",
+    "1, 3000, 8, false",
+    "2, 2200, 50, false",
+    "2, 3000, 50, true",
+    "4, 2200, 150, true",
+    "5, 2000, 200, false"
+  })
+  void votersThatStallForSecondsElectALeaderWithinTenSeconds(
+      int voterCount, int stallMillis, int runMillis, boolean leases) {
     builder.setPolicy(leases ? TuningPolicy.AUTOMATIC_WITH_LEASES : TuningPolicy.AUTOMATIC);
     startCluster();
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.tuning.TuningPolicy;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_STARTED;
@@ -15,6 +14,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.AppendRejected;
 import io.sunlog.core.model.message.Message.VoteRequest;
 import io.sunlog.core.model.request.Request.MoveLeader;
+import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -54,12 +54,22 @@ class FailoverTest extends Scenario {
 
   /** A power loss closes no stream, so the silence timeout adds 250 ms. */
   @ParameterizedTest
-  @CsvSource({"0, false, 470", "3, false, 360", "7, false, 330", "0, true, 720", "3, true, 610", "7, true, 590"})
-  void writesResumeSoonerAfterTheRegionFailsWithoutLeases(int leader, boolean losesPower, int maxMillis) {
+  @CsvSource({
+    "0, false, 470",
+    "3, false, 360",
+    "7, false, 330",
+    "0, true, 720",
+    "3, true, 610",
+    "7, true, 590"
+  })
+  void writesResumeSoonerAfterTheRegionFailsWithoutLeases(
+      int leader, boolean losesPower, int maxMillis) {
     builder.setPolicy(TuningPolicy.AUTOMATIC);
     startLoadedCluster(leader);
     applyToReplicas(
-        losesPower ? SimulatedReplica::losePower : SimulatedReplica::killProcess, leader, leader + 1);
+        losesPower ? SimulatedReplica::losePower : SimulatedReplica::killProcess,
+        leader,
+        leader + 1);
     assertFirstCommitWithin(ofMillis(maxMillis));
   }
 

@@ -29,7 +29,8 @@ final class Suspicions {
         Object value = component.getAccessor().invoke(heartbeat);
         values.add(
             value instanceof ElectionState state
-                ? new ElectionState(Membership.NO_REPLICA, state.fastTerm(), state.allowanceMillis())
+                ? new ElectionState(
+                    Membership.NO_REPLICA, state.fastTerm(), state.allowanceMillis())
                 : value);
       }
       return (Message) Message.Heartbeat.class.getConstructors()[0].newInstance(values.toArray());

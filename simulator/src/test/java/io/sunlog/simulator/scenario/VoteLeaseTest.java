@@ -1,6 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.model.message.Message.Append;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.FAST_VOTE_CAST;
@@ -11,6 +10,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.message.Message.Append;
 import io.sunlog.core.model.message.Message.FastVote;
 import io.sunlog.core.model.message.Message.HeartbeatReply;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -130,7 +130,8 @@ class VoteLeaseTest extends Scenario {
   @Test
   void leaseReadsNeedLeasesAtAMajority() {
     startCluster();
-    restartWithPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES, FRANKFURT_1, FRANKFURT_2, LONDON_1, LONDON_2);
+    restartWithPolicy(
+        TuningPolicy.AUTOMATIC_WITH_LEASES, FRANKFURT_1, FRANKFURT_2, LONDON_1, LONDON_2);
     assertThat(cluster.getStatus(LONDON_1).termLease()).isFalse();
 
     restartWithPolicy(TuningPolicy.AUTOMATIC_WITH_LEASES, SEOUL);

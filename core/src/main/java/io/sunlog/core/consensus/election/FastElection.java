@@ -1,6 +1,5 @@
 package io.sunlog.core.consensus.election;
 
-import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.model.message.Candidacy;
 import io.sunlog.core.model.message.ElectionState;
 import io.sunlog.core.model.message.FastBallot;
@@ -13,6 +12,7 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.peer.PeerTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,8 @@ public final class FastElection {
   }
 
   public ElectionState getState() {
-    return new ElectionState(terms.getSuspect(), terms.isFastTerm(), local.detector().getAllowanceMillis());
+    return new ElectionState(
+        terms.getSuspect(), terms.isFastTerm(), local.detector().getAllowanceMillis());
   }
 
   /** Returns whether the peers need a heartbeat at once, because {@code last} is outdated. */
@@ -91,7 +92,8 @@ public final class FastElection {
       ledTerm = -1;
     }
     suspicion.updateSuspect();
-    Candidacy chosen = isRetryDue() ? candidate.getCandidacy() : suspicion.findAgreedCandidacy(candidate);
+    Candidacy chosen =
+        isRetryDue() ? candidate.getCandidacy() : suspicion.findAgreedCandidacy(candidate);
     if (chosen != null) {
       joinBallot(
           new FastBallot(
@@ -174,7 +176,8 @@ public final class FastElection {
   private void sendVote(FastBallot durable) {
     // The disk can be flagged while the vote awaits its fsync.
     if (recovery.isVoter()) {
-      Message.FastVote vote = new Message.FastVote(durable, !terms.allowsVote(), recovery.getMark());
+      Message.FastVote vote =
+          new Message.FastVote(durable, !terms.allowsVote(), recovery.getMark());
       context.multicastMessage(context.getPeerSet(), vote);
       countVote(context.getSelf(), vote);
     }

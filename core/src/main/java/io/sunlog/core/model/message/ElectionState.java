@@ -11,6 +11,7 @@ import io.sunlog.core.model.support.Wire;
  * @param fastTerm whether a fast ballot began the sender's term
  * @param allowanceMillis the silence of a leader that the sender's own stalls would explain
  */
-public record ElectionState(@Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm, int allowanceMillis) {
+public record ElectionState(
+    @Wire.ReplicaIndex(optional = true) int suspect, boolean fastTerm, int allowanceMillis) {
   public static final ElectionState NONE = new ElectionState(Membership.NO_REPLICA, false, 0);
 }

@@ -162,7 +162,8 @@ public sealed interface Message {
    *
    * @param voteLeased whether the sender may have an unexpired promise to withhold its vote
    */
-  record FastVote(FastBallot ballot, boolean voteLeased, DurableWatermark mark) implements Message {}
+  record FastVote(FastBallot ballot, boolean voteLeased, DurableWatermark mark)
+      implements Message {}
 
   /**
    * Replicates entries and announces the commit index.
