@@ -30,6 +30,19 @@ class LateCommitTest extends LivenessScenario {
     healAndCheckHistory();
   }
 
+  /** No follower's suspicion starts a ballot first. */
+  @Test
+  void leaderWithoutAnElectionQuorumStepsDown() {
+    startCluster();
+    Suspicions.hideSuspicions(network);
+
+    delayCommits();
+
+    assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(TOKYO_1, TOKYO_2)))
+        .isLessThan(MAX_WRITE_GAP);
+    assertThat(getEvents(ProtocolEvent.LEADER_STEPPED_DOWN).getFirst().detail()).contains("is late");
+  }
+
   @Test
   void leaderStaysIfThePeersCannotElectAnother() {
     startCluster();

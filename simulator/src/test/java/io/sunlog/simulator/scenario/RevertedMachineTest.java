@@ -1,5 +1,7 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.core.model.message.DurableWatermark;
+import java.util.function.Supplier;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
@@ -366,6 +368,25 @@ class RevertedMachineTest extends GrantScenario {
             () -> {
               startClusterWithGrant();
               network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
+            },
+            HOLDER,
+            0);
+
+    assertNoStaleRead(holder, NEIGHBOR);
+  }
+
+  /** Only the heartbeats that it has answered expose this revert. */
+  @Test
+  void leaseHolderThatIsRevertedWithinOneDiskCounterAnswersNoStaleRead() {
+    SimulatedReplica holder =
+        revertMachinePastSale(
+            () -> {
+              startClusterWithGrant();
+              network.dropMessages(isTo(HOLDER).and(carriesEntry(_ -> true)));
+              Supplier<DurableWatermark> mark =
+                  () -> cluster.getStatus(HOLDER).peers().get(HOLDER).heartbeat().mark();
+              DurableWatermark earlierMark = mark.get();
+              pollUntil("the next disk counter", () -> mark.get().isAfter(earlierMark));
             },
             HOLDER,
             0);

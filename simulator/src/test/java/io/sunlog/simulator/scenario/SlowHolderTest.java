@@ -144,6 +144,20 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** With fair queueing its heartbeats pass the queue, so it would be elected again and again. */
+  @Test
+  void failedLeaderWithPromptHeartbeatsDoesNotCampaignDuringTheFetchOfItsTail() {
+    rollBackSeoulAndCapHolder(false);
+    network.removeCap(TOKYO_2);
+    network.limitUplink(TOKYO_2, UPLINK_BYTES_PER_SECOND);
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(getReplica(LONDON_1).getStatus().appliedIndex()).isGreaterThan(saleIndex);
+    assertSaleSurvives();
+  }
+
   @ParameterizedTest(name = "the holder reports the commit: {0}")
   @ValueSource(booleans = {false, true})
   void pausedVoterContinuesItsTailFetch(boolean reportsCommit) {

@@ -220,9 +220,12 @@ class SlowLeaderTest extends GrantScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1700, 3000})
-  void distantFollowerWithTheLongestLogDelaysNoElection(int extraMillis) {
+  @CsvSource({"1700, false", "3000, false", "1700, true"})
+  void distantFollowerWithTheLongestLogDelaysNoElection(int extraMillis, boolean hidesSuspicions) {
     startCluster();
+    if (hidesSuspicions) {
+      Suspicions.hideSuspicions(network);
+    }
     increaseDelay(extraMillis, TOKYO_2);
     network.healLink(TOKYO_1, TOKYO_2);
     cluster.runFor(ofSeconds(4));

@@ -108,22 +108,20 @@ class VoteLeaseTest extends Scenario {
   @Test
   void deposedLeaderDoesNotRetryABallotThatSevenVotesWin() {
     startCluster();
+    network.dropMessages(isFrom(TOKYO_2).and(hasType(Append.class)));
     Rule fromLeader = network.holdMessages(isFrom(TOKYO_1));
-    Rule toRefuser = network.holdMessages(isTo(SEOUL).and(isFrom(TOKYO_1).negate()));
-    Rule toLeader = network.holdMessages(isTo(TOKYO_1).and(hasType(FastVote.class)));
-    network.dropMessages(isTo(TOKYO_1).and(hasType(Append.class)));
+    Rule ballot = network.holdMessages(isTo(TOKYO_1, SEOUL).and(isFrom(TOKYO_1).negate()));
     submitOrder(TOKYO_1, SEAT);
     network.closeStreams(TOKYO_1, true);
-    int winner = awaitElection();
+    cluster.runFor(ofMillis(50));
 
     fromLeader.releaseMessages();
-    cluster.runFor(ofMillis(120));
-    toLeader.releaseMessages();
-    toRefuser.releaseMessages();
+    cluster.runFor(ofMillis(1));
+    ballot.releaseMessages();
     cluster.runFor(ofMillis(200));
 
     assertThat(getReporters(FAST_VOTE_CAST)).hasSize(7);
-    assertThat(getReporters(ELECTION_WON)).containsExactly(winner);
+    assertThat(getReporters(ELECTION_WON)).containsExactly(TOKYO_2);
     healAndCheckHistory();
   }
 
