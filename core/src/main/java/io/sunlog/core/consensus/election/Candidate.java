@@ -283,7 +283,7 @@ public final class Candidate {
     long delayNanos = Timeouts.MAX_LEASE_NANOS + jitterNanos + rankDelayNanos;
     if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD_NANOS : delayNanos)
         || voter.isAwaitingElection(delayNanos + replyDelayNanos)
-        || !(unanimous || hasBeenElectableFor(rankDelayNanos))) {
+        || !(unanimous || countBetterCandidates(true) == 0 || hasBeenElectableFor(rankDelayNanos))) {
       return null;
     }
     return new Message.VoteRequest(
@@ -315,7 +315,7 @@ public final class Candidate {
 
   /**
    * The voter that completes an election quorum makes all replicas electable at once. Each ranks
-   * itself first until the others' heartbeats have reported that.
+   * itself first until the others' heartbeats have reported that. The best of all need not wait.
    */
   private boolean hasBeenElectableFor(long rankDelayNanos) {
     return sinceUnelectable.hasElapsed(computeReportDelayNanos() + rankDelayNanos);
@@ -331,7 +331,7 @@ public final class Candidate {
    * Counts those that peers report too: two candidates that cannot reach each other still share a
    * peer, and would otherwise both start first and split every vote.
    */
-  private int countBetterCandidates(boolean unanimous) {
+  private int countBetterCandidates(boolean includesUnelectable) {
     Candidacy own = getCandidacy();
     int better = ReplicaSets.EMPTY;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
@@ -339,7 +339,7 @@ public final class Candidate {
       if (heartbeat == null || !detector.isResponsive(peer)) {
         continue;
       }
-      if ((unanimous || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {
+      if ((includesUnelectable || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {
         better |= ReplicaSets.of(peer);
       }
       // After a stall, queued replies make a failed replica seem connected.
