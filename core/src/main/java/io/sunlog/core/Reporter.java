@@ -86,6 +86,7 @@ record Reporter(
             leases.holdsTermLease(),
             measurements.requests().countReads(),
             loadMeter.getFailedCount(),
+            local.disk().getMinWriteMicros(),
             local.elections().getLeaderLoss(),
             local.elections().getElectionsToReport()),
         feedHistory.getReportedCoverage());

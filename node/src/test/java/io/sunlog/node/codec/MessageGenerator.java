@@ -334,6 +334,7 @@ public final class MessageGenerator {
         random.nextBoolean(),
         LongStream.generate(this::nextCount).limit(ReadStrategy.values().length).toArray(),
         nextCount(),
+        nextCount(),
         random.nextBoolean() ? null : nextLeaderLoss(),
         IntStream.range(0, random.nextInt(MonitoringReport.MAX_ELECTION_COUNT + 1))
             .mapToObj(

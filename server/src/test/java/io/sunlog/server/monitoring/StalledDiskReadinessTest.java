@@ -106,7 +106,7 @@ class StalledDiskReadinessTest {
             0,
             0,
             GatewayLoad.NONE,
-            new MonitoringReport(0, 0, true, new long[4], 0, null, List.of()),
+            new MonitoringReport(0, 0, true, new long[4], 0, 0, null, List.of()),
             FeedCoverage.EMPTY);
     return new ReplicaStatus.PeerStatus(true, true, 0, 0, 0, heartbeat);
   }

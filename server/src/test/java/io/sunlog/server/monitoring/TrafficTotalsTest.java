@@ -81,7 +81,7 @@ class TrafficTotalsTest {
         0,
         load,
         new MonitoringReport(
-            0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, null, List.of()),
+            0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, 0, null, List.of()),
         FeedCoverage.EMPTY);
   }
 }

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -32,6 +33,37 @@ class DiagnosisTest extends Scenario {
     assertThat(getDiagnosis(VIRGINIA_1).advice())
         .contains("Check the disk of virginia-1.")
         .doesNotContain("Bring back");
+  }
+
+  @Test
+  void slowDiskThatDelaysCommitsIsNamedUntilItRecovers() {
+    startCluster();
+    startLoad(TOKYO_1);
+    getReplica(SEOUL).slowDisk(ofMillis(150), ofMillis(151));
+    getReplica(LONDON_1).slowDisk(ofMillis(150), ofMillis(151));
+    cluster.runFor(ofSeconds(5));
+
+    for (int viewer : getAllReplicas()) {
+      Diagnosis diagnosis = getDiagnosis(viewer);
+      assertThat(diagnosis.state()).isEqualTo(State.DEGRADED);
+      assertThat(diagnosis.replicas()).containsExactly(SEOUL);
+      assertThat(diagnosis.summary())
+          .containsPattern("Slow disk: seoul-1 takes 15\\d ms .* a commit takes 1[45]\\d ms instead of 3\\d");
+      assertThat(diagnosis.advice()).isEqualTo("Check the disk of seoul-1.");
+    }
+    getReplica(SEOUL).repairDiskSpeed();
+    cluster.runFor(ofSeconds(1));
+    assertThat(getDiagnosis(TOKYO_1).state()).isEqualTo(State.HEALTHY);
+  }
+
+  @Test
+  void latencySpikeOfADiskIsNoFault() {
+    startCluster();
+    startLoad(TOKYO_1);
+    getReplica(SEOUL).slowDisk(ofMillis(400), ofMillis(401));
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(getDiagnosis(TOKYO_1).state()).isEqualTo(State.HEALTHY);
   }
 
   @Test

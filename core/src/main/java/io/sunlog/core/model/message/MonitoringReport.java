@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param termLease whether the sender holds a term lease
  * @param strategyReadCounts the reads that it answered, for each {@link ReadStrategy} in order
  * @param failedRequestCount the reads and writes of its own clients that got an unknown outcome
+ * @param minWriteMicros the fastest write of its log in the last seconds, which no spike raises
  * @param leaderLoss null while it is in contact with a leader, and before its first
  * @param elections empty unless a peer may lack one of them
  */
@@ -23,6 +24,7 @@ public record MonitoringReport(
     boolean termLease,
     long[] strategyReadCounts,
     long failedRequestCount,
+    long minWriteMicros,
     @Nullable LeaderLoss leaderLoss,
     @Wire.Size(max = MonitoringReport.MAX_ELECTION_COUNT) List<Election> elections) {
   public static final int MAX_ELECTION_COUNT = 8;

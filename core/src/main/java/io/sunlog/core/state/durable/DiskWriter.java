@@ -1,5 +1,6 @@
 package io.sunlog.core.state.durable;
 
+import io.sunlog.core.model.support.WindowedMinimum;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.disk.DiskRequest;
@@ -19,6 +20,9 @@ public final class DiskWriter implements LogListener {
 
   /** Exceeds what a pause of the process, which stops its writes too, adds to the capped clock. */
   private static final long MIN_RUNNING_STALL_NANOS = 300 * Timeouts.MILLISECOND;
+
+  /** Includes two writes of an idle replica. */
+  private static final long MIN_WRITE_PERIOD_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** A submitted write, and the state that it makes durable. */
   private static final class PendingWrite {
@@ -45,6 +49,7 @@ public final class DiskWriter implements LogListener {
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Continuation> continuations = new ArrayDeque<>();
   private final LatencyHistogram writeLatencies = new LatencyHistogram();
+  private final WindowedMinimum minWriteNanos = new WindowedMinimum(MIN_WRITE_PERIOD_NANOS);
   private final FeedWriter feed;
   private final ReplicaContext.Stopwatch sinceCompletion;
   private final ReplicaContext.Stopwatch sinceSubmission;
@@ -100,6 +105,10 @@ public final class DiskWriter implements LogListener {
 
   public int getSyncMicros() {
     return Math.clamp(syncNanos / 1000, 0, Integer.MAX_VALUE);
+  }
+
+  public long getMinWriteMicros() {
+    return Math.max(0, minWriteNanos.getMinimum() / 1000);
   }
 
   public LatencyHistogram.Sample sampleWriteLatencies() {
@@ -195,6 +204,7 @@ public final class DiskWriter implements LogListener {
       durableWitnessedCommit =
           Objects.requireNonNullElse(write.witnessedCommit, durableWitnessedCommit);
       writeLatencies.recordLatency(context.getNowNanos() - write.submitNanos);
+      minWriteNanos.recordSample(context.getNowNanos() - write.submitNanos, context.getNowNanos());
       syncNanos += (context.getNowNanos() - write.submitNanos - syncNanos) / SYNC_SMOOTHING;
     }
     while (!continuations.isEmpty() && continuations.getFirst().sequence() <= sequence) {
