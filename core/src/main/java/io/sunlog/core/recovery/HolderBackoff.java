@@ -18,8 +18,8 @@ import io.sunlog.core.state.peer.PeerTable;
 final class HolderBackoff {
   private static final long MIN_TAIL_BYTES = 256 << 10;
 
-  /** Covers the delay before a fetch, and the voter's election after it. */
-  private static final long PROGRESS_TIMEOUT_NANOS = 4000 * Timeouts.MILLISECOND;
+  /** Covers the delay before a fetch and the appends queued before it, or the voter's election. */
+  private static final long PROGRESS_TIMEOUT_NANOS = 6000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;

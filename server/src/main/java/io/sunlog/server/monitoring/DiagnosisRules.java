@@ -160,15 +160,18 @@ final class DiagnosisRules {
         findReplicas(replica -> states.get(replica) == NO_LEADER && !hasLink(leader, replica));
     SlowDisks slowDisks = SlowDisks.findSlowDisks(status);
     List<Integer> withSlowDisk =
-        slowDisks == null ? List.of() : slowDisks.voters().stream().map(SlowDisks.Voter::replica).toList();
+        slowDisks == null
+            ? List.of()
+            : slowDisks.voters().stream().map(SlowDisks.Voter::replica).toList();
     List<Integer> faulty =
         findReplicas(
             replica ->
-                withSlowDisk.contains(replica) || switch (states.get(replica)) {
-                  case LEADER, FOLLOWER, NOT_READY -> false;
-                  case NO_LEADER -> cutFromLeader.contains(replica);
-                  case DISK_STALLED, LEARNER, DISK_FLAGGED, NO_LINK, UNREACHABLE -> true;
-                });
+                withSlowDisk.contains(replica)
+                    || switch (states.get(replica)) {
+                      case LEADER, FOLLOWER, NOT_READY -> false;
+                      case NO_LEADER -> cutFromLeader.contains(replica);
+                      case DISK_STALLED, LEARNER, DISK_FLAGGED, NO_LINK, UNREACHABLE -> true;
+                    });
     if (faulty.isEmpty()) {
       return new Diagnosis(State.HEALTHY, "", "", faulty, leader);
     }
@@ -190,14 +193,21 @@ final class DiagnosisRules {
                 "Check the network links of %s.",
                 findReplicas(
                     replica -> states.get(replica) == NO_LINK || cutFromLeader.contains(replica))),
-            formatSentence("Check the disk of %s.", findReplicas(replica -> states.get(replica) == DISK_STALLED || withSlowDisk.contains(replica))));
+            formatSentence(
+                "Check the disk of %s.",
+                findReplicas(
+                    replica ->
+                        states.get(replica) == DISK_STALLED || withSlowDisk.contains(replica))));
     return new Diagnosis(State.DEGRADED, summary, advice, faulty, leader);
   }
 
   private String describeSlowDisks(SlowDisks disks) {
     String writeTimes =
         disks.voters().stream()
-            .map(voter -> "%s takes %s ms".formatted(membership.getId(voter.replica()), voter.writeMicros() / 1000))
+            .map(
+                voter ->
+                    "%s takes %s ms"
+                        .formatted(membership.getId(voter.replica()), voter.writeMicros() / 1000))
             .collect(Collectors.joining(", "));
     return "Slow disk: %s for an fsync, and the median replica %s ms, so a commit takes %s ms instead of %s."
         .formatted(

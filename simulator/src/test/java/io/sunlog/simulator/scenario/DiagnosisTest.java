@@ -48,7 +48,8 @@ class DiagnosisTest extends Scenario {
       assertThat(diagnosis.state()).isEqualTo(State.DEGRADED);
       assertThat(diagnosis.replicas()).containsExactly(SEOUL);
       assertThat(diagnosis.summary())
-          .containsPattern("Slow disk: seoul-1 takes 15\\d ms .* a commit takes 1[45]\\d ms instead of 3\\d");
+          .containsPattern(
+              "Slow disk: seoul-1 takes 15\\d ms .* a commit takes 1[45]\\d ms instead of 3\\d");
       assertThat(diagnosis.advice()).isEqualTo("Check the disk of seoul-1.");
     }
     getReplica(SEOUL).repairDiskSpeed();

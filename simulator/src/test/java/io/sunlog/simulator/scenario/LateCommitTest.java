@@ -40,7 +40,8 @@ class LateCommitTest extends LivenessScenario {
 
     assertThat(measureLongestWriteGap(ofSeconds(20), getReplicasExcept(TOKYO_1, TOKYO_2)))
         .isLessThan(MAX_WRITE_GAP);
-    assertThat(getEvents(ProtocolEvent.LEADER_STEPPED_DOWN).getFirst().detail()).contains("is late");
+    assertThat(getEvents(ProtocolEvent.LEADER_STEPPED_DOWN).getFirst().detail())
+        .contains("is late");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.core.model.message.DurableWatermark;
-import java.util.function.Supplier;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
@@ -14,6 +12,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
@@ -25,6 +24,7 @@ import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -379,6 +380,27 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertWritesResumeAfterHolderDelayGrows(TOKYO_1);
   }
 
+  /** To the eight running replicas, this equals the previous test. */
+  @Test
+  void saleSurvivesIfItsOnlyLiveHolderHasALongRoundTrip() {
+    startCluster();
+    MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    network.cutLink(TOKYO_2, SEOUL);
+    sellSeatWithoutAnnouncingItsCommit();
+    applyToReplicas(SimulatedReplica::losePower, TOKYO_1, SEOUL);
+    cluster.runFor(ofSeconds(3));
+    network.releaseAllRules();
+    network.healAllLinks();
+    getReplica(SEOUL).rollBackDisk(earlierDisk);
+    getReplica(SEOUL).startProcess();
+
+    increaseHolderDelay();
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
   @Test
   void runningVotersDoNotWaitForAFollowerWithALongRoundTrip() {
     killLeaderAfterAppendToOneFollower();
@@ -418,8 +440,13 @@ class SlowHolderTest extends CrashedHoldersScenario {
     network.healAllLinks();
   }
 
-  /** The holder's tail cannot be replicated until the delay has reached its final value. */
   private void assertWritesResumeAfterHolderDelayGrows(int deadReplica) {
+    increaseHolderDelay();
+    assertWritesResume(getReplicasExcept(deadReplica, TOKYO_2));
+  }
+
+  /** The holder's tail cannot be replicated until the delay has reached its final value. */
+  private void increaseHolderDelay() {
     Rule tailRequests = network.dropMessages(hasType(Message.LogTailRequest.class));
     Rule voteRequests =
         network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
@@ -431,8 +458,6 @@ class SlowHolderTest extends CrashedHoldersScenario {
     }
     tailRequests.releaseMessages();
     voteRequests.releaseMessages();
-
-    assertWritesResume(getReplicasExcept(deadReplica, TOKYO_2));
   }
 
   @ParameterizedTest(name = "it arrives after the new start's heartbeat: {0}")

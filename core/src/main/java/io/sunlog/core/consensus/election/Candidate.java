@@ -283,7 +283,9 @@ public final class Candidate {
     long delayNanos = Timeouts.MAX_LEASE_NANOS + jitterNanos + rankDelayNanos;
     if (!terms.isLeaderSilentFor(rank == 0 ? delayNanos - PRE_VOTE_LEAD_NANOS : delayNanos)
         || voter.isAwaitingElection(delayNanos + replyDelayNanos)
-        || !(unanimous || countBetterCandidates(true) == 0 || hasBeenElectableFor(rankDelayNanos))) {
+        || !(unanimous
+            || countBetterCandidates(true) == 0
+            || hasBeenElectableFor(rankDelayNanos))) {
       return null;
     }
     return new Message.VoteRequest(
@@ -339,7 +341,8 @@ public final class Candidate {
       if (heartbeat == null || !detector.isResponsive(peer)) {
         continue;
       }
-      if ((includesUnelectable || heartbeat.electable()) && heartbeat.getCandidacy(peer).isBetterThan(own)) {
+      if ((includesUnelectable || heartbeat.electable())
+          && heartbeat.getCandidacy(peer).isBetterThan(own)) {
         better |= ReplicaSets.of(peer);
       }
       // After a stall, queued replies make a failed replica seem connected.

@@ -1,6 +1,5 @@
 package io.sunlog.core.state.durable;
 
-import io.sunlog.core.model.support.WindowedMinimum;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.disk.DiskRequest;
@@ -8,6 +7,7 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.model.support.WindowedMinimum;
 import io.sunlog.core.state.context.LatencyHistogram;
 import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayDeque;
