@@ -102,7 +102,7 @@ final class PendingReads {
         continue;
       }
       read.waiting =
-          evaluated != null && evaluated.sharesResponseWith(read)
+          (evaluated != null && evaluated.sharesResponseWith(read))
               ? evaluated.waiting
               : !Responses.hasSameResult(
                   model.executeRead(read.operation.request()), read.response);

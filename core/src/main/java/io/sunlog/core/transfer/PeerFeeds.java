@@ -57,10 +57,12 @@ final class PeerFeeds {
     return IntStream.range(0, context.getReplicaCount())
         .filter(peer -> peer != context.getSelf())
         .mapToObj(
-            peer ->
-                local.peers().getLastHeartbeat(peer) instanceof Message.Heartbeat heartbeat
-                    ? FeedDemand.createFrom(heartbeat.feed(), heartbeat.mark().index())
-                    : FeedDemand.UNKNOWN)
+            peer -> {
+              Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+              return heartbeat == null
+                  ? FeedDemand.UNKNOWN
+                  : FeedDemand.createFrom(heartbeat.feed(), heartbeat.mark().index());
+            })
         .toList();
   }
 
