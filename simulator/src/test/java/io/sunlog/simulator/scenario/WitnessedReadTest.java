@@ -16,8 +16,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.GrantConfirmation;
-import io.sunlog.core.model.message.Message.Heartbeat;
-import io.sunlog.core.model.message.Message.HeartbeatReply;
 import io.sunlog.core.model.message.Message.Release;
 import io.sunlog.core.model.message.Message.ReleaseRequest;
 import io.sunlog.core.model.message.VoterState;
@@ -31,7 +29,6 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.cluster.SimulatedTopology;
-import io.sunlog.simulator.invariant.RareState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -170,53 +167,32 @@ class WitnessedReadTest extends GrantScenario {
     network.dropMessages(isTo(WITNESSES).and(carriesEntry(_ -> true)));
     revokeThrough(DISTANT_WITNESS);
     sellSeat(TOKYO_1, SEAT);
-    List<Envelope> confirmations =
-        recordMessages(isFrom(DISTANT_WITNESS).and(hasType(GrantConfirmation.class)));
-    Rule probes =
-        network.holdMessages(isTo(DISTANT_WITNESS).and(hasType(Message.GrantProbe.class)));
-    submitRead(HOLDER, SEAT);
-    cluster.runFor(ofMillis(20));
-    getReplica(DISTANT_WITNESS).restartProcess();
-    pollUntil("a promotion", () -> isVoter(DISTANT_WITNESS));
 
-    probes.releaseMessages();
-    cluster.runFor(ofMillis(20));
+    assertLateProbeIsRefused(
+        () -> {
+          getReplica(DISTANT_WITNESS).restartProcess();
+          pollUntil("a promotion", () -> isVoter(DISTANT_WITNESS));
+        });
 
     assertThat(cluster.getHolders(DISTANT_WITNESS)).containsExactly(HOLDER);
-    assertThat(confirmations)
-        .singleElement()
-        .satisfies(
-            reply -> assertThat(((GrantConfirmation) reply.message()).witnessedGrants()).isEmpty());
     healAndCheckHistory();
   }
 
   @Test
-  void voteOfOneWitnessEndsAllReads() {
+  void witnessConfirmsNothingAfterItsVote() {
     useNearWitnesses();
     startClusterWithGrant();
     long term = cluster.getStatus(HOLDER).term();
-    // The holder keeps its witnesses, and learns nothing of the election.
-    network.dropMessages(
-        crossesBoundaryOf(HOLDER, NEIGHBOR)
-            .and(not(isFrom(DISTANT_WITNESS).or(isTo(DISTANT_WITNESS)))));
-    network.dropMessages(
-        isFrom(DISTANT_WITNESS)
-            .and(isTo(HOLDER, NEIGHBOR))
-            .and(not(hasType(GrantConfirmation.class)))
-            .and(not(hasType(Heartbeat.class, heartbeat -> heartbeat.term() == term)))
-            .and(not(hasType(HeartbeatReply.class))));
     network.dropMessages(isTo(DISTANT_WITNESS).and(carriesEntry(entry -> entry.getTerm() > term)));
-    network.dropMessages(
-        hasType(ReleaseRequest.class).or(hasType(Message.ProxyBatchMessage.class)));
-    getReplica(TOKYO_1).restartProcess();
-    cluster.awaitEvent(ELECTION_WON);
 
-    sellSeat(VIRGINIA_1, SEAT);
+    assertLateProbeIsRefused(
+        () -> {
+          getReplica(TOKYO_1).restartProcess();
+          cluster.awaitEvent(ELECTION_WON);
+          pollUntil("a later term", () -> cluster.getStatus(DISTANT_WITNESS).term() > term);
+        });
 
-    assertThat(cluster.getStatus(HOLDER).term()).isEqualTo(term);
-    assertThat(cluster.getStatus(HOLDER).peers().get(DISTANT_WITNESS).connected()).isTrue();
-    assertThat(getCount(RareState.GRANT_ENDED_BY_ELECTION)).isPositive();
-    assertNoReadIsAnswered(HOLDER);
+    assertThat(getEvents(GRANT_RELEASED)).isEmpty();
     healAndCheckHistory();
   }
 
@@ -296,6 +272,24 @@ class WitnessedReadTest extends GrantScenario {
     network.dropMessages(hasType(ReleaseRequest.class).and(not(isTo(releaser))));
     controller.revokeGrants();
     cluster.awaitEvent(GRANT_RELEASED);
+  }
+
+  /** Delays a probe for {@link #DISTANT_WITNESS} until {@code script} has run. */
+  private void assertLateProbeIsRefused(Runnable script) {
+    List<Envelope> confirmations =
+        recordMessages(isFrom(DISTANT_WITNESS).and(hasType(GrantConfirmation.class)));
+    Rule probes =
+        network.holdMessages(isTo(DISTANT_WITNESS).and(hasType(Message.GrantProbe.class)));
+    submitRead(HOLDER, SEAT);
+    cluster.runFor(ofMillis(20));
+    script.run();
+    probes.releaseMessages();
+    cluster.runFor(ofMillis(20));
+
+    assertThat(confirmations)
+        .singleElement()
+        .satisfies(
+            reply -> assertThat(((GrantConfirmation) reply.message()).witnessedGrants()).isEmpty());
   }
 
   private void assertNoStaleRead() {
