@@ -36,7 +36,7 @@ public final class DiskWorkers {
   private static final long FEED_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** Bounds the rate at which the protocol thread wakes the writer of the commit position. */
-  private static final long COMMIT_POSITION_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long COMMIT_POSITION_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** {@code idle} is set while the thread has to be woken for a new request. */
   private record Worker(Queue<DiskRequest> requests, AtomicBoolean idle, Thread thread) {}
