@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +22,8 @@ public final class GrantWitnessMonitor {
   /** {@code confirmationNumbers} has each replica's last confirmation, or 0. */
   private record WitnessedGrant(Payload.GrantScopes entry, long[] confirmationNumbers) {}
 
+  private record Confirmation(int sender, long bootId, long number) {}
+
   private final Membership membership;
   private final Coverage coverage;
   private final Map<LogPosition, WitnessedGrant> grantsByPosition = new HashMap<>();
@@ -28,6 +31,9 @@ public final class GrantWitnessMonitor {
 
   /** Sets of replicas. A leader may ask for a release before it sends or writes the entry. */
   private final Map<LogPosition, Integer> releasersByPosition = new HashMap<>();
+
+  /** A leader may also confirm a grant by then. These are checked once the entry is known. */
+  private final Map<LogPosition, List<Confirmation>> earlyConfirmations = new HashMap<>();
 
   private long confirmationCount;
 
@@ -45,6 +51,10 @@ public final class GrantWitnessMonitor {
     }
     WitnessedGrant grant = new WitnessedGrant(entry, new long[membership.getReplicaCount()]);
     grantsByPosition.put(position, grant);
+    for (Confirmation early :
+        Objects.requireNonNullElse(earlyConfirmations.remove(position), List.<Confirmation>of())) {
+      recordConfirmation(grant, position, early);
+    }
     for (long scope : entry.scopes()) {
       grantsByScope.computeIfAbsent(scope, _ -> new ArrayList<>()).add(grant);
     }
@@ -69,18 +79,31 @@ public final class GrantWitnessMonitor {
    */
   void observeConfirmation(
       int sender, long bootId, long senderTerm, boolean reverted, LogPosition position) {
-    WitnessedGrant grant = grantsByPosition.get(position);
-    if (grant == null
-        || !grant.entry().witnesses().contains(new Payload.GrantScopes.Witness(sender, bootId))) {
-      throw createViolation(sender, position, "which does not name this start");
-    }
     if (!reverted && ReplicaSets.contains(getReleasers(position), sender)) {
       throw createViolation(sender, position, "which it has released");
     }
     if (!reverted && senderTerm > position.term()) {
       throw createViolation(sender, position, "in term " + senderTerm);
     }
-    grant.confirmationNumbers()[sender] = ++confirmationCount;
+    Confirmation confirmation = new Confirmation(sender, bootId, ++confirmationCount);
+    WitnessedGrant grant = grantsByPosition.get(position);
+    if (grant == null) {
+      earlyConfirmations.computeIfAbsent(position, _ -> new ArrayList<>()).add(confirmation);
+    } else {
+      recordConfirmation(grant, position, confirmation);
+    }
+  }
+
+  private void recordConfirmation(
+      WitnessedGrant grant, LogPosition position, Confirmation confirmation) {
+    int sender = confirmation.sender();
+    if (!grant
+        .entry()
+        .witnesses()
+        .contains(new Payload.GrantScopes.Witness(sender, confirmation.bootId()))) {
+      throw createViolation(sender, position, "which does not name this start");
+    }
+    grant.confirmationNumbers()[sender] = confirmation.number();
   }
 
   /**
