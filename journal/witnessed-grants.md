@@ -73,3 +73,15 @@ While all three witnesses are down, the writes to their events wait, where they 
 
 `models/grants.pml` treats a write as visible once it is appended, which made it unnecessary to model commits, quorum changes and quorum reads beside grants. A first version with every interleaving exceeded 8 GiB;
 leaving out the steps that can only prevent an answer brought the largest case to 12 million states.
+
+3,000 new seeds of each of the standard and the rollback profile passed. Two other seeds failed through a fault of the monitor: a leader can confirm a grant before any output shows its entry.
+
+## Real processes
+
+Only three cores of a saturated machine were available, so every run was void as a latency measurement, and none had the main job's rate.
+
+| Run | Result |
+|---|---|
+| Two sales at 500 a second | Median reads of 37 ms in Tokyo, whose path is unchanged, and 27 ms in Frankfurt. 90% of Frankfurt's reads were regional |
+| At 800 a second: a paused witness, a paused holder, the holder's region killed | Write outages of 0.76, 0.47 and 0.32 s. Linearizable, with no unknown outcome |
+| CPU time with one distant region at 2,000 a second, before batches shared one conflict test | Four alternating pairs: +14%, -7%, +3% and +6%. The first two were still compiling |
