@@ -3,7 +3,8 @@
 # stay unconfined, because a long-running replica has compiled its code. Needs Linux and 8 cores.
 #
 # Usage: tools/overload.sh OUTPUT_DIRECTORY [BENCH_OPTION...]
-# Variables: SUNLOG (the command), BASE_PORT.
+# Variables: SUNLOG (the command), BASE_PORT, and for another layout LEADER_CORE, FOLLOWER_CORE
+# and OTHER_CORES (a range).
 set -euo pipefail
 
 output_directory=$(realpath -m "${1:?OUTPUT_DIRECTORY is missing}")
@@ -11,17 +12,19 @@ shift
 cd "$(dirname "$0")/.."
 read -ra sunlog <<<"${SUNLOG:-./sunlog}"
 cluster_directory=$output_directory/cluster
-other_cores=2-$(($(nproc) - 1))
+leader_core=${LEADER_CORE:-0}
+follower_core=${FOLLOWER_CORE:-1}
+other_cores=${OTHER_CORES:-2-$(($(nproc) - 1))}
 mkdir "$output_directory"
 
 # Usage: confine_process PID CORES
 confine_process() {
   python3 -c 'import contextlib, pathlib, os, sys
-cores = [int(core) for core in sys.argv[2].split("-")]
+cores, other_cores = ([int(core) for core in argument.split("-")] for argument in sys.argv[2:])
 for task in pathlib.Path("/proc", sys.argv[1], "task").iterdir():
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        compiler = "Compiler" in (task / "comm").read_text()
-        os.sched_setaffinity(int(task.name), range(2, os.cpu_count()) if compiler else range(cores[0], cores[-1] + 1))' "$@"
+        allowed = other_cores if "Compiler" in (task / "comm").read_text() else cores
+        os.sched_setaffinity(int(task.name), range(allowed[0], allowed[-1] + 1))' "$@" "$other_cores"
 }
 
 get_replica_pid() {
@@ -44,10 +47,10 @@ until grep -qs "running the load" "$progress_log" || ! kill -0 $bench_pid; do
 done
 sleep 28
 # A busy loop takes the other half of Tokyo's core. The kernel shares it equally between sessions.
-setsid taskset --cpu-list 0 sh -c 'while :; do :; done' &
+setsid taskset --cpu-list "$leader_core" sh -c 'while :; do :; done' &
 busy_loop_pid=$!
-confine_process "$(get_replica_pid tokyo-1)" 0
-confine_process "$(get_replica_pid seoul-1)" 1
-confine_process "$(get_replica_pid virginia-1)" 1
+confine_process "$(get_replica_pid tokyo-1)" "$leader_core"
+confine_process "$(get_replica_pid seoul-1)" "$follower_core"
+confine_process "$(get_replica_pid virginia-1)" "$follower_core"
 confine_process $bench_pid "$other_cores"
 wait $bench_pid

@@ -1,5 +1,6 @@
 package io.sunlog.cli;
 
+import io.sunlog.cli.logging.NonBlockingOutput;
 import io.sunlog.cli.remote.ShutdownHook;
 import io.sunlog.server.BackgroundPriority;
 import io.sunlog.server.HeapManager;
@@ -57,7 +58,7 @@ final class ServeCommand implements Callable<Integer> {
             .uncaughtExceptionHandler(
                 (thread, failure) -> {
                   thread.getThreadGroup().uncaughtException(thread, failure);
-                  Runtime.getRuntime().halt(1);
+                  haltProcess(1);
                 })
             .start(() -> drainAndHalt(server));
     try {
@@ -65,18 +66,23 @@ final class ServeCommand implements Callable<Integer> {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-    // A stalled disk blocks the stop, and could block a log message. A kill is safe at any time.
-    Runtime.getRuntime().halt(0);
+    // A stalled disk blocks the stop. A kill is safe at any time.
+    haltProcess(0);
+  }
+
+  private static void haltProcess(int exitCode) {
+    NonBlockingOutput.drainStandardError();
+    Runtime.getRuntime().halt(exitCode);
   }
 
   private static void drainAndHalt(SunlogServer server) {
     try {
       server.drainAndClose();
       server.awaitTermination();
-      Runtime.getRuntime().halt(0);
+      haltProcess(0);
     } catch (IOException | InterruptedException failure) {
       // The replica has logged the failure.
-      Runtime.getRuntime().halt(1);
+      haltProcess(1);
     }
   }
 }

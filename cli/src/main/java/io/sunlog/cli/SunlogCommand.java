@@ -5,6 +5,7 @@ import io.sunlog.cli.inventory.EventCommand;
 import io.sunlog.cli.inventory.HoldCommand;
 import io.sunlog.cli.inventory.OrderCommand;
 import io.sunlog.cli.inventory.SeatCommand;
+import io.sunlog.cli.logging.NonBlockingOutput;
 import io.sunlog.cli.operations.BackupCommand;
 import io.sunlog.cli.operations.ControllerCommand;
 import io.sunlog.cli.operations.LeaderCommand;
@@ -59,6 +60,9 @@ public final class SunlogCommand {
 
   public static void main(String[] arguments) {
     HostNameCache.limitTimeToLive();
+    if (arguments.length > 0 && arguments[0].equals("serve")) {
+      NonBlockingOutput.replaceStandardError();
+    }
     reportFailedTraining();
     System.exit(createCommandLine(arguments).execute(arguments));
   }

@@ -375,6 +375,9 @@ final class Dispatcher {
     for (Call call = calls.getFirst();
         call != null && nowNanos - call.startNanos >= timeoutNanos;
         call = calls.getFirst()) {
+      if (call.link != null && call.lastGateway != null && call.needsCredit()) {
+        call.lastGateway.timeoutWindow.recordTimeout();
+      }
       completeCall(call, createTimeoutResponse(call));
     }
   }

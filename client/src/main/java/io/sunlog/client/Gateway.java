@@ -31,6 +31,7 @@ final class Gateway {
   final GatewayHealth health = new GatewayHealth();
   private final RefusalWindow refusalWindow = new RefusalWindow();
   private final BacklogWindow backlogWindow = new BacklogWindow();
+  final TimeoutWindow timeoutWindow = new TimeoutWindow();
 
   /** Null if the client returns no clock tokens. */
   final @Nullable ClockTokens clockTokens;
@@ -59,6 +60,7 @@ final class Gateway {
   private final Dispatcher dispatcher;
   private final ConnectionFactory connectionFactory;
   private final @Nullable Link[] links;
+  private final LinkReplacer linkReplacer;
   private final List<Link> deferredLinks = new ArrayList<>();
 
   /** The silent links that have left {@link #links}. Each has at least one call in flight. */
@@ -74,6 +76,7 @@ final class Gateway {
     this.connectionFactory = connectionFactory;
     this.endpoint = endpoint;
     this.links = new Link[connectionFactory.getLinkCount(endpoint)];
+    linkReplacer = new LinkReplacer(dispatcher, this);
     clockTokens = connectionFactory.clockTokensEnabled() ? new ClockTokens() : null;
   }
 
@@ -104,7 +107,7 @@ final class Gateway {
   }
 
   boolean hasBacklog() {
-    return backlogWindow.hasBacklog() || refusalWindow.isLimited();
+    return backlogWindow.hasBacklog() || refusalWindow.isLimited() || timeoutWindow.isLimited();
   }
 
   /** A replica reads one large batch in far less time than its requests in small ones. */
@@ -113,7 +116,9 @@ final class Gateway {
   }
 
   boolean admitAttempt() {
-    return refusalWindow.admitsAttempt(attemptCount) && backlogWindow.admitAttempt(attemptCount);
+    return refusalWindow.admitsAttempt(attemptCount)
+        && backlogWindow.admitAttempt(attemptCount)
+        && timeoutWindow.admitAttempt(attemptCount);
   }
 
   /** Records the replica's response to the pending attempt of {@code call}. */
@@ -122,6 +127,7 @@ final class Gateway {
     backlogWindow.recordResponse();
     if (response.getOutcomeValue() != Outcome.OUTCOME_UNKNOWN_VALUE) {
       refusalWindow.recordAnswer();
+      timeoutWindow.recordAnswer();
     } else if (RetryPolicy.isOverloaded(response)
         && call.needsCredit()
         && !health.hasLostLeader()) {
@@ -150,6 +156,9 @@ final class Gateway {
     }
     refusalWindow.recordElapsedTime(elapsedNanos);
     backlogWindow.recordElapsedTime(elapsedNanos);
+    if (dispatcher.getTimeoutNanos() < Link.REPLICA_TIMEOUT_NANOS) {
+      timeoutWindow.recordElapsedTime(elapsedNanos, dispatcher.getTimeoutNanos());
+    }
     deferredLinks.forEach(Link::scheduleFlush);
     deferredLinks.clear();
     if (health.needsReconnect()) {
@@ -162,6 +171,18 @@ final class Gateway {
     sendProbeIfDue(nowNanos);
     checkOtherLinks(elapsedNanos);
     checkUploads(nowNanos);
+    linkReplacer.checkLinks(links, nowNanos);
+  }
+
+  /** Moves the attempts of the link at {@code index} to {@code replacement}. */
+  void replaceLink(int index, Link replacement) {
+    Link replaced = getLink(index);
+    replaced.onFailure("the connection's replica is not ready");
+    replacement.candidate = false;
+    links[index] = replacement;
+    if (index == PROBE_LINK_INDEX) {
+      sendProbe(dispatcher.getRecentTimeNanos());
+    }
   }
 
   /** An abandoned upload would continue, and share a slow uplink with the next attempt. */
@@ -175,12 +196,15 @@ final class Gateway {
   }
 
   private void checkLinkUploads(Link link, long nowNanos) {
-    link.hedgeUploads(nowNanos);
+    link.hedgeUploads(
+        nowNanos,
+        uploadProbe == null ? Double.POSITIVE_INFINITY : uploadProbe.getNanosPerByte(nowNanos));
     if (link.hasSilentUpload(nowNanos - UPLOAD_PROBE_DELAY_NANOS)) {
       if (uploadProbe == null) {
         uploadProbe = new UploadProbe(dispatcher, endpoint, this::extendUploads);
       }
-      uploadProbe.sendProbeIfDue(nowNanos);
+      uploadProbe.sendProbeIfDue(
+          nowNanos, link.hasSilentUpload(nowNanos - UploadProbe.MEASUREMENT_DELAY_NANOS));
     }
   }
 
@@ -310,6 +334,7 @@ final class Gateway {
 
   void close() {
     forEachLink(Link::close);
+    linkReplacer.close();
     closeUploadProbe();
   }
 

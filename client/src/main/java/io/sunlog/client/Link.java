@@ -1,11 +1,13 @@
 package io.sunlog.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.ClockTokens.Timestamp;
@@ -29,6 +31,15 @@ final class Link implements Connection.Listener {
 
   /** The fraction of the client timeout after which an unanswered upload is hedged. */
   private static final double HEDGE_TIMEOUT_FRACTION = 0.8;
+
+  /** A retransmission may end an earlier silence, and the copy still arrives within 10 s. */
+  private static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(7_500);
+
+  /** An upload counts as lost after this many times its duration at the measured rate. */
+  private static final int LOST_UPLOAD_FACTOR = 4;
+
+  /** The time within which a replica answers every request. */
+  static final long REPLICA_TIMEOUT_NANOS = MILLISECONDS.toNanos(5_000);
 
   private final Dispatcher dispatcher;
   private final Gateway gateway;
@@ -78,6 +89,16 @@ final class Link implements Connection.Listener {
   /** The time of the first attempt since the last response, or of a partial one's last bytes. */
   private long waitStartNanos;
 
+  private @Nullable ReplicaStatus lastStatus;
+
+  /** Whether the last status or outcome showed a replica that is not ready, and from when. */
+  private boolean notReady;
+
+  private long notReadyNanos;
+
+  /** Whether this link is not in use yet, so that its events say nothing about the gateway. */
+  boolean candidate;
+
   Link(Dispatcher dispatcher, Gateway gateway) {
     this.dispatcher = dispatcher;
     this.gateway = gateway;
@@ -125,21 +146,55 @@ final class Link implements Connection.Listener {
     return true;
   }
 
+  /** Opens the connection of a link that is not in use, to learn {@link #getLastStatus}. */
+  void sendCandidateProbe() {
+    candidate = true;
+    sendSilenceProbe();
+    scheduleFlush();
+  }
+
+  @Nullable ReplicaStatus getLastStatus() {
+    return lastStatus;
+  }
+
+  boolean isNotReadySince(long limitNanos) {
+    return notReady && !closed && limitNanos - notReadyNanos >= 0;
+  }
+
+  private void recordReadiness(Response response) {
+    boolean wasNotReady = notReady;
+    if (response.hasStatus()) {
+      lastStatus = response.getStatus();
+      notReady = !lastStatus.getReady();
+    } else if (response.getOutcomeValue() == Outcome.OUTCOME_UNKNOWN_VALUE) {
+      notReady |= response.getReason().equals(Responses.NO_LEADER);
+    }
+    if (notReady && !wasNotReady) {
+      notReadyNanos = getTimeNanos();
+    }
+  }
+
   private boolean hasPendingSilenceProbe() {
     return silenceProbeRequestId >= 0
         && getTimeNanos() - silenceProbeStartNanos < SILENCE_PROBE_TIMEOUT_NANOS;
   }
 
   /**
-   * Retries the uploads that approach the client timeout, and accepts the response to either
-   * attempt. A connection that has failed silently during an upload looks like a slow one.
+   * Retries the uploads that approach the client timeout, or that a working connection would long
+   * have completed, and accepts the response to either attempt.
+   *
+   * @param nanosPerByte the measured time of an upload on another connection, or infinity
    */
-  void hedgeUploads(long nowNanos) {
+  void hedgeUploads(long nowNanos, double nanosPerByte) {
     if (uploads.isEmpty() && hedgedUploads.isEmpty()) {
       return;
     }
     hedgedUploads.values().removeIf(call -> call.completed);
-    for (Call call : uploads.stream().filter(call -> isHedgeDue(call, nowNanos)).toList()) {
+    for (Call call :
+        uploads.stream()
+            .filter(
+                call -> isHedgeDue(call, nowNanos) || isUploadLost(call, nowNanos, nanosPerByte))
+            .toList()) {
       hedgedUploads.put(call.attemptId, call);
       dispatcher.finishAttempt(
           call, Responses.createUnreachable(gateway.endpoint + ": no response"));
@@ -151,6 +206,16 @@ final class Link implements Connection.Listener {
     return nowNanos - call.startNanos >= (long) (HEDGE_TIMEOUT_FRACTION * (double) timeoutNanos)
         && nowNanos - call.lastProgressNanos >= timeoutNanos / 2
         && nowNanos - call.attemptStartNanos < GatewayHealth.computeUploadTimeoutNanos(call);
+  }
+
+  private boolean isUploadLost(Call call, long nowNanos, double nanosPerByte) {
+    long silentNanos = Math.min(nowNanos - call.lastProgressNanos, nowNanos - lastResponseNanos);
+    return silentNanos >= MIN_HEDGE_DELAY_NANOS
+        && !receivingResponse
+        && silentNanos
+            >= LOST_UPLOAD_FACTOR
+                * nanosPerByte
+                * uploads.stream().mapToLong(upload -> upload.request.getSerializedSize()).sum();
   }
 
   /** Returns whether an upload may be the cause of a silence since {@code limitNanos}. */
@@ -189,10 +254,17 @@ final class Link implements Connection.Listener {
 
   /**
    * Advances the silence of a link without the gateway's probes by {@code elapsedNanos}, in which
-   * the replica was responsive. Probes a silent link, and closes it if the silence continues.
+   * the replica was responsive. Probes a link that is silent or not ready, and closes it if the
+   * silence continues.
    */
   void checkSilence(long elapsedNanos) {
     silenceNanos += elapsedNanos;
+    if (notReady
+        && !closed
+        && getTimeNanos() - silenceProbeStartNanos >= SILENCE_PROBE_DELAY_NANOS
+        && sendSilenceProbe()) {
+      scheduleFlush();
+    }
     if (closed || silenceNanos < SILENCE_PROBE_DELAY_NANOS) {
       return;
     }
@@ -345,6 +417,19 @@ final class Link implements Connection.Listener {
   }
 
   @Override
+  public int getTimeoutMillis(long requestId) {
+    Call call = attempts.findCall(requestId);
+    if (call == null || !call.needsCredit()) {
+      return 0;
+    }
+    long remainingNanos =
+        dispatcher.getTimeoutNanos() - call.usedTimeoutNanos - (getTimeNanos() - call.startNanos);
+    return remainingNanos >= REPLICA_TIMEOUT_NANOS
+        ? 0
+        : (int) Math.max(0, NANOSECONDS.toMillis(remainingNanos)) + 1;
+  }
+
+  @Override
   public void onRequestEncoded(long requestId, byte[] array, int offset, int length) {
     Call call = attempts.findCall(requestId);
     if (call != null && call.keepsEncodings) {
@@ -389,7 +474,7 @@ final class Link implements Connection.Listener {
 
   @Override
   public void onSocketBytes() {
-    if (!closed) {
+    if (!closed && !candidate) {
       silenceNanos = 0;
       waitStartNanos = dispatcher.getRecentTimeNanos();
       gateway.health.recordResponse(waitStartNanos);
@@ -410,6 +495,10 @@ final class Link implements Connection.Listener {
     highestAnsweredRequestId = Math.max(highestAnsweredRequestId, requestId);
     lastRequestIdAtResponse = lastRequestId;
     lastResponseNanos = dispatcher.getRecentTimeNanos();
+    recordReadiness(response);
+    if (candidate) {
+      return;
+    }
     gateway.health.recordResponse(lastResponseNanos);
     if (requestId == probeRequestId) {
       probeRequestId = -1;
@@ -447,7 +536,9 @@ final class Link implements Connection.Listener {
 
   @Override
   public void onRefusal(Response refusal) {
-    if (!closed) {
+    if (candidate) {
+      close();
+    } else if (!closed) {
       close();
       gateway.recordRefusal(refusal);
       // Another replica may accept the credentials, so only a pinned call ends here.

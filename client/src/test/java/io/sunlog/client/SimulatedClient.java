@@ -8,6 +8,7 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +36,14 @@ final class SimulatedClient {
   private long nowMillis;
 
   SimulatedClient() {
+    this(UnaryOperator.identity());
+  }
+
+  SimulatedClient(UnaryOperator<ClientOptions> customizer) {
     channel.freezeTime();
     dispatcher =
         new Dispatcher(
-            new ClientOptions(List.of("leader:1", "neighbor:2", "far:3")),
+            customizer.apply(new ClientOptions(List.of("leader:1", "neighbor:2", "far:3"))),
             new ConnectionFactory(Transport.STREAM, endpoint -> 1, loop, loop, null, false),
             (endpoint, listener) -> replicas.get(endpoint.port() - 1).openConnection(listener));
     for (int routingKey = 0; routingKey < 2; routingKey++) {

@@ -53,7 +53,32 @@ public final class CommandCodec {
   private static final int CREATE_ORDER_FROM_BLOCKED = 21;
   private static final int EXCHANGE_FROM_BLOCKED = 22;
 
+  /** A longer command names many seats. */
+  private static final int MAX_SMALL_COMMAND_BYTES = 512;
+
   private CommandCodec() {}
+
+  /**
+   * Returns whether {@code bytes} are a buyer's command of the usual size. It reads only the type.
+   */
+  static boolean isSmallSaleCommand(byte[] bytes) {
+    return bytes.length > 1
+        && bytes.length <= MAX_SMALL_COMMAND_BYTES
+        && switch (bytes[1]) {
+          case CREATE_HOLD,
+              CREATE_ORDER,
+              PURCHASE_HOLD,
+              RELEASE_HOLD,
+              EXTEND_HOLD,
+              REFUND_ORDER,
+              CREATE_HOLD_IN_CATEGORY,
+              CREATE_ORDER_IN_CATEGORY,
+              REFUND_SEATS,
+              EXCHANGE_SEATS ->
+              true;
+          default -> false;
+        };
+  }
 
   /** Returns the bytes of {@code command}. */
   public static byte[] encodeCommand(Command command) {

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The ticket inventory as a state machine. docs/inventory.md states its rules. */
 public final class Inventory implements StateMachine {
+  /** Several times the usual cost of a buyer's command. */
+  private static final long SALE_COMMAND_NANOS = 4000;
+
   /** The scope of records and malformed commands, which affect no read of an event. */
   static final long NO_EVENT_SCOPE = -1;
 
@@ -177,6 +180,11 @@ public final class Inventory implements StateMachine {
   public long getCommandScope(byte[] command) {
     long scope = computeScope(command);
     return scope == GLOBAL_SCOPE ? NO_EVENT_SCOPE : scope;
+  }
+
+  @Override
+  public long estimateCommandNanos(byte[] command) {
+    return CommandCodec.isSmallSaleCommand(command) ? SALE_COMMAND_NANOS : 0;
   }
 
   @Override

@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An {@link AsyncNodeSession} on a node whose outcomes the test delivers. */
 class SessionOutcomeTest {
@@ -120,7 +119,6 @@ class SessionOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-62", withExceptions = AssertionError.class)
   void commandThatIsDelayedAfterItsAdmissionDoesNotExpire() {
     SessionTable table = new SessionTable(Limits.DEFAULT);
     table.setMemoryBudget(8 << 20);

@@ -143,6 +143,17 @@ public interface StateMachine {
     return GLOBAL_SCOPE;
   }
 
+  /**
+   * Returns an upper estimate of the time in which {@link #apply} executes {@code command}, plus 10
+   * ns for each byte of its result, or 0 if there is none. It is computed without state, must not
+   * throw, and affects no result. The leader limits its unapplied commands by their time. Without
+   * an estimate it measures the commands that have the same first byte and a similar length, so a
+   * sudden burst of them needs a few more round trips.
+   */
+  default long estimateCommandNanos(byte[] command) {
+    return 0;
+  }
+
   /** Returns the scope of {@code query}, computed without state. */
   default long getQueryScope(byte[] query) {
     return GLOBAL_SCOPE;

@@ -34,7 +34,7 @@ final class BatchEncoder {
     if (clockFields != null) {
       clockFields.applyTo(builder);
     }
-    RequestBatch header = builder.build();
+    RequestBatch header = builder.setTimeoutMs(findLongestTimeoutMillis(entries, listener)).build();
     int byteCount = header.getSerializedSize();
     for (UnsentRequests.Entry entry : entries) {
       int requestBytes = computeRequestSize(entry);
@@ -60,6 +60,19 @@ final class BatchEncoder {
     }
     output.checkNoSpaceLeft();
     return bytes;
+  }
+
+  private static int findLongestTimeoutMillis(
+      List<UnsentRequests.Entry> entries, Connection.Listener listener) {
+    int longestMillis = 0;
+    for (UnsentRequests.Entry entry : entries) {
+      int timeoutMillis = listener.getTimeoutMillis(entry.requestId());
+      if (timeoutMillis == 0 && !entry.request().hasGetStatus()) {
+        return 0;
+      }
+      longestMillis = Math.max(longestMillis, timeoutMillis);
+    }
+    return longestMillis;
   }
 
   private static int computeRequestSize(UnsentRequests.Entry entry) {

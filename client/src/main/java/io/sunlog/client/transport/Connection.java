@@ -33,6 +33,14 @@ public interface Connection {
     /** Returns whether the response to {@code requestId} is still awaited. */
     boolean isPending(long requestId);
 
+    /**
+     * Returns for how many more milliseconds the response to {@code requestId} is awaited, at least
+     * 1; or 0 if the replica's own timeout comes first.
+     */
+    default int getTimeoutMillis(long requestId) {
+      return 0;
+    }
+
     /** Returns a recent time on the clock of {@link Connection#getSendDelayNanos}. */
     default long getTimeNanos() {
       return System.nanoTime();

@@ -243,7 +243,10 @@ public final class HttpConnectionPool implements Connection {
             return;
           }
           busySocketCount--;
-          if (reusable && !closed) {
+          if (response.getReason().equals(Responses.NO_LEADER)) {
+            // Behind a load balancer, the pool's other sockets may lead to ready replicas.
+            socket.close();
+          } else if (reusable && !closed) {
             idleSockets.addLast(socket);
           }
           listener.onResponse(requestId, response);

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Converts a request to HTTP: the fields outside its path form a query or a JSON body. */
 final class HttpRequestWriter {
   private static final JsonFactory JSON_FACTORY = new JsonFactory();
-  private static final byte[] EMPTY_BODY = {};
 
   private HttpRequestWriter() {}
 
@@ -62,8 +61,10 @@ final class HttpRequestWriter {
     if (credentials != null) {
       head.append("\r\nauthorization: ").append(credentials.getAuthorization());
     }
-    byte[] body = hasBody ? encodeBody(fields) : EMPTY_BODY;
-    if (hasBody) {
+    // The padding of a probe, which measures the uplink, is a body that the replica ignores.
+    byte[] body =
+        hasBody ? encodeBody(fields) : request.getGetStatus().getUnknownFields().toByteArray();
+    if (body.length > 0) {
       head.append("\r\ncontent-type: application/json\r\ncontent-length: ").append(body.length);
     }
     byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(UTF_8);

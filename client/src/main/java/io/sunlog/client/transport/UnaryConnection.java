@@ -1,6 +1,7 @@
 package io.sunlog.client.transport;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -15,6 +16,7 @@ import io.sunlog.client.security.Credentials;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 connection with a unary gRPC call for each request. */
@@ -84,9 +86,15 @@ public final class UnaryConnection implements Connection {
   private void startCall(long requestId, Request request) {
     activeCallCount++;
     Operation operation = Objects.requireNonNull(OPERATIONS.get(request.getOperationCase()));
-    CallListener callListener = new CallListener(requestId);
+    int timeoutMillis = listener.getTimeoutMillis(requestId);
+    CallListener callListener = new CallListener(requestId, timeoutMillis > 0);
+    CallOptions options = Sockets.observeInboundBytes(callListener::reportBytes);
     ClientCall<Object, Response> call =
-        channel.newCall(operation.method(), Sockets.observeInboundBytes(callListener::reportBytes));
+        channel.newCall(
+            operation.method(),
+            timeoutMillis == 0
+                ? options
+                : options.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS));
     call.start(callListener, new Metadata());
     call.request(1);
     call.sendMessage(listener.addClockFields(request).getField(operation.field()));
@@ -116,10 +124,13 @@ public final class UnaryConnection implements Connection {
 
   private final class CallListener extends ClientCall.Listener<Response> {
     private final long requestId;
+    private final boolean hasDeadline;
     private @Nullable Response response;
     private boolean hasReadBytes;
 
-    CallListener(long requestId) {
+    /** The dispatcher reports the timeout of a call that {@code hasDeadline}. */
+    CallListener(long requestId, boolean hasDeadline) {
+      this.hasDeadline = hasDeadline;
       this.requestId = requestId;
     }
 
@@ -151,7 +162,7 @@ public final class UnaryConnection implements Connection {
         listener.onRefusal(refusal);
       } else if (status.getCode() == Status.Code.UNAVAILABLE) {
         listener.onFailure(Sockets.describeStatus(status));
-      } else {
+      } else if (status.getCode() != Status.Code.DEADLINE_EXCEEDED || !hasDeadline) {
         listener.onResponse(requestId, Responses.createUnreachable(Sockets.describeStatus(status)));
       }
       flushRequests();

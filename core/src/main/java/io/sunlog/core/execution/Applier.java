@@ -8,6 +8,7 @@ import io.sunlog.core.execution.machine.CallbackQueue;
 import io.sunlog.core.execution.machine.ColdQueries;
 import io.sunlog.core.execution.machine.ExecutionState;
 import io.sunlog.core.execution.machine.ExecutionTimer;
+import io.sunlog.core.execution.machine.KindCost;
 import io.sunlog.core.execution.machine.OperatorState;
 import io.sunlog.core.execution.machine.StateExecutor;
 import io.sunlog.core.execution.machine.StateImage;
@@ -133,6 +134,7 @@ public final class Applier {
       List<LogEntry> newEntries = entries.subList(publishedCount, appliedCount);
       List<FeedRecord> newRecords = records;
       long newDurationNanos = durationNanos;
+      List<KindCost> newCosts = queue.getTimer().takeCosts();
       MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
       OperatorState newOperatorState = executor.getState().getOperatorState();
       publishedCount = appliedCount;
@@ -140,14 +142,10 @@ public final class Applier {
       durationNanos = 0;
       callbacks.addCallback(
           () -> {
-            costs.recordExecution(
-                newRecords.getLast().entry().getLastIndex()
-                    - newRecords.getFirst().entry().getFirstIndex()
-                    + 1,
-                newDurationNanos);
+            costs.recordCosts(newCosts);
+            executionNanos += newDurationNanos;
             setOperatorState(newOperatorState);
             publishRecords(newEntries, newRecords, newMemoryUse);
-            costs.finishRound(state.getIndex());
           });
     }
   }
@@ -160,7 +158,7 @@ public final class Applier {
   private final CallbackQueue callbacks = new CallbackQueue();
   private final ExecutionQueue queue;
   private final QueryScheduler queries;
-  private final CommandCosts costs;
+  private final CostEstimator costs;
   private final StateLoads loads;
 
   /** Only tasks of {@link #queue} may use it. */
@@ -183,6 +181,7 @@ public final class Applier {
   private TuningPolicy policy;
   private MemoryUse memoryUse;
   private long appliedBytes;
+  private long executionNanos;
   private @Nullable Runnable deferredAction;
 
   public Applier(
@@ -207,7 +206,7 @@ public final class Applier {
     executor = new StateExecutor(state.getExecutionState(), prefix, callbacks);
     ExecutionTimer timer = new ExecutionTimer(batchExecutor.getClock());
     queue = new ExecutionQueue(context, batchExecutor, callbacks, timer);
-    costs = new CommandCosts(context, timer.hasClock());
+    costs = new CostEstimator(context, scopeMachine, timer.hasClock());
     loads = new StateLoads(context, local, queue, callbacks, this::queueLoadedQueries);
     loads.setPager(state.getExecutionState().getPager());
     LogTimeBounds logTimes = local.peers().getLogTimes();
@@ -235,8 +234,13 @@ public final class Applier {
     return loads;
   }
 
-  public CommandCosts getCosts() {
+  public CostEstimator getCosts() {
     return costs;
+  }
+
+  /** Returns the time that this start of the replica has spent on applying entries. */
+  long getExecutionNanos() {
+    return executionNanos;
   }
 
   public long getAppliedIndex() {
@@ -378,12 +382,10 @@ public final class Applier {
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
     loads.prefetchEntries(queuedPosition.index());
-    costs.startRound(state.getIndex(), log.getLastIndex());
     if (!hasWork()) {
       return;
     }
     if (queue.isSuspended()) {
-      costs.recordFeedWait(queue.getSuspensionNanos());
       queue.resumeTasks();
     } else {
       startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));

@@ -79,7 +79,6 @@ final class ExecutionQueue {
   private final ExecutionTimer timer;
   private final ArrayDeque<StartedBatch> startedBatches = new ArrayDeque<>();
   private final ReplicaContext.Stopwatch sinceProgress;
-  private final ReplicaContext.Stopwatch sinceSuspension;
   private List<Task> newTasks = new ArrayList<>();
   private long observedCommandCount;
 
@@ -103,7 +102,6 @@ final class ExecutionQueue {
     this.executor = executor;
     this.callbacks = callbacks;
     sinceProgress = context.createStopwatch();
-    sinceSuspension = context.startStopwatch();
   }
 
   ExecutionTimer getTimer() {
@@ -124,20 +122,11 @@ final class ExecutionQueue {
   /** Lets no task run after the present run of the calling one, until {@link #resumeTasks}. */
   void suspendTasks() {
     suspended = true;
-    callbacks.addCallback(
-        () -> {
-          awaitingResumption = true;
-          sinceSuspension.restart();
-        });
+    callbacks.addCallback(() -> awaitingResumption = true);
   }
 
   boolean isSuspended() {
     return awaitingResumption;
-  }
-
-  /** Returns the duration of the present suspension. */
-  long getSuspensionNanos() {
-    return Math.max(0, sinceSuspension.getElapsedNanos());
   }
 
   /** As {@link #startTasks}, and ends the suspension. */

@@ -115,7 +115,7 @@ public final class Snapshotter {
                 new DiskRequest.SaveSnapshot(applier.getState().getPrefix().position(), snapshot);
             capturedDigest = local.findEntryDigest(applier.getAppliedIndex());
             capturedAppliedBytes = applier.getAppliedBytes();
-            capturedExecutionNanos = applier.getCosts().getTotalNanos();
+            capturedExecutionNanos = applier.getExecutionNanos();
           });
     }
     if (captured != null
@@ -233,7 +233,7 @@ public final class Snapshotter {
     return isSnapshotRequested()
         || ((applier.getAppliedBytes() >= nextSnapshotBytes + extraBytes
                 || isNeededByPager()
-                || applier.getCosts().getTotalNanos() - capturedExecutionNanos >= MAX_REPLAY_NANOS)
+                || applier.getExecutionNanos() - capturedExecutionNanos >= MAX_REPLAY_NANOS)
             && local.log().hasClientEntriesThrough(applier.getAppliedIndex()));
   }
 

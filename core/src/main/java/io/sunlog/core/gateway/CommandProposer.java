@@ -10,7 +10,9 @@ import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.model.request.ResultSink;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadCoordinator;
+import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.TermState;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes the command batches that a gateway executes itself, and recognizes their entries. */
 final class CommandProposer {
+  private final ReplicaContext context;
   private final GatewayIntake intake;
   private final TermState terms;
   private final ProposalQueue proposals;
@@ -34,7 +37,12 @@ final class CommandProposer {
   private final Set<PendingCommandBatch> heldBatches = new LinkedHashSet<>();
 
   CommandProposer(
-      GatewayIntake intake, TermState terms, ProposalQueue proposals, ReadCoordinator reads) {
+      ReplicaContext context,
+      GatewayIntake intake,
+      TermState terms,
+      ProposalQueue proposals,
+      ReadCoordinator reads) {
+    this.context = context;
     this.intake = intake;
     this.terms = terms;
     this.proposals = proposals;
@@ -45,7 +53,10 @@ final class CommandProposer {
   void proposeBatch(PendingCommandBatch batch, boolean repeated) {
     batchesByNumber.put(batch.commands.getOrigin().number(), batch);
     if (batch.maxIssueIndex <= terms.getHighestKnownCommitIndex()) {
-      proposals.addProposalEvictingOldest(new Proposal(batch.commands, null, repeated ? 1 : 0));
+      long ageNanos = context.getNowNanos() - batch.arrivalNanos + batch.inheritedAgeNanos;
+      int ageMillis = Math.clamp(ageNanos / Timeouts.MILLISECOND, 0, Integer.MAX_VALUE);
+      proposals.addProposalEvictingOldest(
+          new Proposal(batch.commands, null, repeated ? 1 : 0, ageMillis));
     } else if (!heldBatches.add(batch) && batch.barrier == null) {
       verifyIssueIndexes(batch);
     }

@@ -50,8 +50,7 @@ public final class Gateway {
   private final CommandProposer proposer;
   private final ResultChunkSender chunkSender;
   private final ChunkTimers chunkTimers;
-  private final CreditController creditController;
-  private final WriteByteLimit writeByteLimit;
+  private final OverloadDetector overload;
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceDispatcherCheck;
   private final Mailbox<PendingBatch.Delivery> deliveries;
@@ -83,11 +82,10 @@ public final class Gateway {
     this.reads = reads;
     this.intake = intake;
     deliveries = new Mailbox<>(intake.maxResultBytes);
-    proposer = new CommandProposer(intake, local.terms(), proposals, reads);
+    proposer = new CommandProposer(context, intake, local.terms(), proposals, reads);
     chunkSender = new ResultChunkSender(context);
     chunkTimers = new ChunkTimers(context);
-    creditController = new CreditController(context, intake.credits);
-    writeByteLimit = new WriteByteLimit(context, intake.credits);
+    overload = new OverloadDetector(context, local, intake);
     sinceScan = context.startStopwatch();
     sinceDispatcherCheck = context.startStopwatch();
     resendTimers = new ResendTimer[2 * context.getReplicaCount()];
@@ -100,10 +98,10 @@ public final class Gateway {
   }
 
   public int getPendingCount() {
-    return intake.credits.getUsedCount();
+    return intake.gate.getPendingCount();
   }
 
-  /** Takes a batch whose credits have been acquired. */
+  /** Takes a batch that the gate has charged. */
   public void submitBatch(PendingBatch batch) {
     batch.id = ++lastBatchId;
     batch.arrivalNanos = context.getNowNanos();
@@ -124,8 +122,8 @@ public final class Gateway {
         if (batch != null && reply.requesterBootId() == context.getBootId()) {
           if (ProxyReplies.reportsTimeout(reply)) {
             router.recordTimeout(sender);
-          } else if (ProxyReplies.reportsOverload(reply) && !hasEarlierBatchAt(sender, batch.id)) {
-            router.recordRefusal(sender);
+          } else if (ProxyReplies.reportsOverload(reply) && !hasEarlierBatchAt(sender, batch)) {
+            router.recordRefusal(sender, batch instanceof PendingCommandBatch);
           }
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
@@ -189,20 +187,9 @@ public final class Gateway {
           batchesById.isEmpty()
               ? 0
               : context.getNowNanos() - batchesById.firstEntry().getValue().arrivalNanos;
-      creditController.setSyncNanos(
-          1000L
-              * local
-                  .peers()
-                  .computeQuorumSyncMicros(
-                      local.log().getQuorums().replicationQuorum(), local.disk().getSyncMicros()));
-      creditController.sampleLoad(
-          2 * roundTripNanos,
-          oldestAgeNanos,
-          intake.loadMeter.getRefusedCount(),
-          router.isLeaderReachable());
+      overload.sampleLoad(oldestAgeNanos, router.isLeaderReachable());
     }
-    creditController.updateLimit(router.isLeaderReachable());
-    writeByteLimit.updateLimit(intake.loadMeter.getRefusedCount());
+    overload.publishLimit(router.isLeaderReachable());
   }
 
   /** Sends the batches that a new route, or a higher commit index, lets proceed. */
@@ -263,12 +250,15 @@ public final class Gateway {
   }
 
   /**
-   * Returns whether a batch before {@code batchId} is pending at {@code proxy}. It may be waiting
-   * for an overloaded leader, so its answer or timeout decides whether the proxy has failed.
+   * Returns whether a batch before {@code refused} is pending at {@code proxy}. It may be waiting
+   * for an overloaded leader, so its answer or timeout decides whether the proxy has failed. The
+   * answer to a read does not decide that for a write.
    */
-  private boolean hasEarlierBatchAt(int proxy, long batchId) {
+  private boolean hasEarlierBatchAt(int proxy, PendingBatch refused) {
     return batchesById.values().stream()
-        .takeWhile(batch -> batch.id < batchId)
+        .takeWhile(batch -> batch.id < refused.id)
+        .filter(
+            batch -> batch instanceof PendingCommandBatch || refused instanceof PendingQueryBatch)
         .anyMatch(
             batch ->
                 batch.attemptCount > 0
@@ -277,8 +267,10 @@ public final class Gateway {
   }
 
   private void admitProxiedBatch(ProxyOrigin origin, PendingBatch batch, long inheritedAgeNanos) {
-    if (intake.credits.hasCredit(0, 0)) {
-      intake.credits.acquireCredits(batch);
+    if (batch instanceof PendingCommandBatch writes
+        ? intake.gate.admitProxiedWrites(writes.commands)
+        : intake.gate.hasRoom(0, 0)) {
+      intake.gate.chargeBatch(batch);
       batch.proxyOrigin = origin;
       batch.inheritedAgeNanos = inheritedAgeNanos;
       proxyOrigins.add(origin);
@@ -296,14 +288,26 @@ public final class Gateway {
     long nowNanos = context.getNowNanos();
     for (PendingBatch batch : batchesById.values()) {
       long ageNanos = nowNanos - batch.arrivalNanos;
-      if (ageNanos < resendTimeoutNanos) {
+      if (ageNanos < SCAN_INTERVAL_NANOS) {
         return;
+      }
+      // A batch that has left this replica stays charged for the work that it causes elsewhere.
+      if (batch.attemptCount == 0
+          || !router.isLeaderReachable()
+          || (batch instanceof PendingQueryBatch && batch.attemptExecutor == context.getSelf())) {
+        batch.dropAbandonedRequests();
+      }
+      if (ageNanos < resendTimeoutNanos || batch.getResults().isCompleted()) {
+        continue;
       }
       if (batch.resultAssembler != null && batch.resultAssembler.isReceiving()) {
         continue;
       }
       if (ageNanos >= Timeouts.REQUEST_TIMEOUT_NANOS - batch.inheritedAgeNanos) {
         router.recordTimeout(batch.attemptExecutor);
+        if (batch instanceof PendingCommandBatch && batch.attemptCount > 0) {
+          overload.recordWriteTimeout();
+        }
         batch.getResults().completeRemaining(router.createTimeoutOutcome());
       } else if (batch.attemptCount == 0
           || getResendTimer(batch).getElapsedNanos(batch, nowNanos)
@@ -341,6 +345,14 @@ public final class Gateway {
   }
 
   private void sendBatch(PendingBatch batch, int executor) {
+    if (batch instanceof PendingQueryBatch
+        || batch.attemptCount == 0
+        || batch.attemptTerm != route.term()) {
+      batch.dropAbandonedRequests();
+    } else if (batch.isAbandoned()) {
+      // Its copy may be queued, so it stays charged, and its late answer shows the overload.
+      return;
+    }
     if (executor == Membership.NO_REPLICA || batch.getResults().isCompleted()) {
       return;
     }
@@ -367,26 +379,23 @@ public final class Gateway {
       return;
     }
     Outcome outcome = results.getOutcome(0);
-    if (outcome instanceof Outcome.Unknown unknown) {
-      if (batch instanceof PendingCommandBatch && unknown.reason() == Outcome.Reason.TIMEOUT) {
-        writeByteLimit.recordTimeout();
-      }
+    if (outcome instanceof Outcome.Unknown) {
       return;
     }
     long latencyNanos = context.getNowNanos() - batch.arrivalNanos;
-    creditController.recordAnswers(
-        batch instanceof PendingCommandBatch, results.getCount(), latencyNanos);
-    if (batch instanceof PendingCommandBatch) {
-      writeByteLimit.recordAnswers(
-          batch.getSizeBytes() * results.getCount() / batch.getRequestCount(), latencyNanos);
-    }
+    overload.recordAnswers(
+        batch instanceof PendingCommandBatch,
+        AdmissionGate.computeWork(
+            results.getCount(),
+            batch.getSizeBytes() * results.getCount() / batch.getRequestCount()),
+        latencyNanos);
     if (batch.attemptCount > 0) {
       getResendTimer(batch).recordAnswer(batch, context.getNowNanos());
     }
     if (batch.proxyOrigin != null) {
       return;
     }
-    router.recordAnswer();
+    router.recordAnswer(batch instanceof PendingCommandBatch);
     if (!(batch instanceof PendingQueryBatch queries)) {
       intake.loadMeter.recordAnsweredWrites(results.getCount(), latencyNanos);
     } else if (queries.queries.getBarrierCount() == 0
@@ -404,7 +413,7 @@ public final class Gateway {
     if (batch.stale) {
       intake.staleReadLimit.removeBatch(batch);
     } else {
-      intake.credits.releaseCredits(batch);
+      intake.gate.releaseBatch(batch);
     }
     if (batch.proxyOrigin != null) {
       proxyOrigins.remove(batch.proxyOrigin);

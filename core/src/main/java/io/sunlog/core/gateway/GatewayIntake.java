@@ -17,9 +17,12 @@ public final class GatewayIntake {
   /** The route of the scopes that no grant has. */
   static final long DIRECT_ROUTE = 0;
 
+  /** A number of delivered outcomes, and how many of their callers had left. */
+  record Deliveries(long count, long abandonedCount) {}
+
   final long bootId;
   final int replicaCount;
-  final Credits credits;
+  final AdmissionGate gate;
   final LoadMeter loadMeter;
   final ScopeMeter scopeMeter;
   final StaleReadLimit staleReadLimit = new StaleReadLimit();
@@ -41,6 +44,8 @@ public final class GatewayIntake {
 
   private final int self;
   private long lastBatchNumber;
+  private long deliveredCount;
+  private long abandonedCount;
 
   public GatewayIntake(ReplicaContext context, LoadMeter loadMeter, ScopeMeter scopeMeter) {
     this.loadMeter = loadMeter;
@@ -48,7 +53,7 @@ public final class GatewayIntake {
     self = context.getSelf();
     bootId = context.getBootId();
     replicaCount = context.getReplicaCount();
-    credits = new Credits(context.getLimits());
+    gate = new AdmissionGate(context.getLimits());
     maxResultBytes = ResultDispatcher.computeMaxQueuedBytes(context.getLimits());
   }
 
@@ -71,6 +76,20 @@ public final class GatewayIntake {
     return taken;
   }
 
+  /** Counts outcomes that were delivered, {@code newAbandonedCount} after their caller had left. */
+  synchronized void recordDeliveries(int newDeliveredCount, int newAbandonedCount) {
+    deliveredCount += newDeliveredCount;
+    abandonedCount += newAbandonedCount;
+  }
+
+  /** Returns the counts since the last call. */
+  synchronized Deliveries takeDeliveries() {
+    Deliveries deliveries = new Deliveries(deliveredCount, abandonedCount);
+    deliveredCount = 0;
+    abandonedCount = 0;
+    return deliveries;
+  }
+
   synchronized BatchOrigin createOrigin() {
     return new BatchOrigin(self, bootId, ++lastBatchNumber);
   }
@@ -80,8 +99,8 @@ public final class GatewayIntake {
     return grantIndexesByScope.get(scope);
   }
 
-  public void publishVersionGate(VersionGate gate) {
-    versionGate = gate;
+  public void publishVersionGate(VersionGate newGate) {
+    versionGate = newGate;
   }
 
   void publishGrants(Collection<Grant> grants) {

@@ -3,9 +3,11 @@ package io.sunlog.core.gateway;
 import io.sunlog.core.execution.StateLoads;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.model.request.ResultSink;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,24 @@ public abstract sealed class PendingBatch implements ResultSink
   abstract long getSizeBytes();
 
   abstract Message createProxyMessage(long nowNanos);
+
+  /**
+   * Gives an unknown outcome to the requests whose callers have left. An earlier copy of such a
+   * write may still take effect.
+   */
+  final void dropAbandonedRequests() {
+    BitSet positions = clientSink.findAbandonedPositions();
+    if (!positions.isEmpty()) {
+      getResults().completePositions(positions, new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+    }
+  }
+
+  /** Returns whether no caller waits for any request. */
+  final boolean isAbandoned() {
+    BitSet awaited = getResults().copyUnansweredPositions();
+    awaited.andNot(clientSink.findAbandonedPositions());
+    return awaited.isEmpty();
+  }
 
   @Override
   public final void acceptResults(ResultBatch results) {

@@ -52,8 +52,7 @@ public final class RequestChannel {
    */
   public boolean checkCredit(boolean write) {
     scheduleFlush();
-    if (intake.credits.hasCredit(openCount, openBytes)
-        || (write && intake.credits.hasReserveCredit(openCount, openBytes))) {
+    if (intake.gate.hasRoom(openCount, openBytes) || (write && intake.gate.hasReserve())) {
       return true;
     }
     recordRefusal(write);
@@ -90,9 +89,7 @@ public final class RequestChannel {
         recordCallerRefusal();
         return OVERLOADED;
       }
-    } else if ((request instanceof Request.Write
-            && !intake.credits.admitsWrite(sizeBytes, openBytes))
-        || (!intake.credits.hasCredit(openCount, openBytes) && !claimReserveCredit(request))) {
+    } else if (!admitRequest(request)) {
       recordRefusal(request instanceof Request.Write);
       return OVERLOADED;
     }
@@ -132,10 +129,11 @@ public final class RequestChannel {
     host.recordUnknownOutcome(OVERLOADED);
   }
 
-  private boolean claimReserveCredit(Request request) {
-    return request instanceof Request.Write write
-        && intake.credits.hasReserveCredit(openCount, openBytes)
-        && intake.credits.claimReserveSlot(write.command().clientId());
+  private boolean admitRequest(Request request) {
+    return request instanceof Request.Write(Payload.ClientCommand command)
+        ? intake.gate.admitWrite(
+            command.clientId().randomBits(), command.command(), openCount, openBytes)
+        : intake.gate.hasRoom(openCount, openBytes);
   }
 
   private void scheduleFlush() {
@@ -168,7 +166,7 @@ public final class RequestChannel {
     if (batch.stale) {
       intake.staleReadLimit.addBatch(batch);
     } else {
-      intake.credits.acquireCredits(batch);
+      intake.gate.chargeBatch(batch);
     }
     host.submitBatch(batch);
   }

@@ -51,6 +51,7 @@ final class ResultDispatcher {
   private int completedReadCount;
   private int completedWriteCount;
   private int failedCount;
+  private int abandonedCount;
   private boolean answerDiscarded;
   private boolean outcomeCounted;
 
@@ -115,6 +116,9 @@ final class ResultDispatcher {
       deliverBatches(largeAnswers, largeBatchCount);
     } finally {
       intake.loadMeter.recordOutcomes(completedReadCount, completedWriteCount, failedCount);
+      intake.recordDeliveries(
+          completedReadCount + completedWriteCount + failedCount, abandonedCount);
+      abandonedCount = 0;
       completedReadCount = 0;
       completedWriteCount = 0;
       failedCount = 0;
@@ -166,6 +170,10 @@ final class ResultDispatcher {
         return;
       }
       int offset = queued.firstOffset();
+      // One caller stands for the batch, which saves a clock reading for each result.
+      if (queued.waiters().isAbandoned(queued.results().getPosition(offset))) {
+        abandonedCount += offset == 0 ? queued.results().getCount() : 0;
+      }
       try {
         while (offset < queued.results().getCount() && !yielded) {
           deliverResult(queued, offset++);

@@ -60,6 +60,9 @@ public final class Router {
   /** Whether the proxy has refused a batch since the last answer. */
   private boolean proxyRefusing;
 
+  /** Whether one of those batches had writes, so that only the answer to a write ends that. */
+  private boolean proxyRefusingWrites;
+
   private final ReplicaContext.Stopwatch sinceFirstRefusal;
 
   public Router(
@@ -177,10 +180,11 @@ public final class Router {
    * Treats {@link #REFUSAL_TIMEOUT_NANOS} of refusals without an answer as a timeout. No request
    * times out at a proxy whose own clients hold all its credits.
    */
-  void recordRefusal(int executor) {
+  void recordRefusal(int executor, boolean writes) {
     if (executor != proxy) {
       return;
     }
+    proxyRefusingWrites = writes || (proxyRefusing && proxyRefusingWrites);
     if (!proxyRefusing) {
       proxyRefusing = true;
       sinceFirstRefusal.restart();
@@ -190,8 +194,8 @@ public final class Router {
   }
 
   /** Records an answer to a request of this replica's own clients. */
-  void recordAnswer() {
-    proxyRefusing = false;
+  void recordAnswer(boolean writes) {
+    proxyRefusing &= proxyRefusingWrites && !writes;
   }
 
   private boolean isFailedProxy(int peer) {

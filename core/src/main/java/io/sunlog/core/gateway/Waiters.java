@@ -5,6 +5,7 @@ import io.sunlog.core.model.request.OutcomeListener;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.model.request.ResultSink;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,31 @@ final class Waiters implements ResultSink {
     identifiers[2 * count] = requestId;
     identifiers[2 * count + 1] = sequence;
     listeners[count++] = listener;
+  }
+
+  /** Returns whether the caller at {@code position} has left before its outcome. */
+  boolean isAbandoned(int position) {
+    OutcomeListener listener = listeners[position];
+    return listener != null && listener.isAbandoned();
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The requests of a connection share their listener.
+  public BitSet findAbandonedPositions() {
+    BitSet positions = new BitSet();
+    OutcomeListener previous = null;
+    boolean abandoned = false;
+    for (int position = 0; position < count; position++) {
+      OutcomeListener listener = listeners[position];
+      if (listener != previous) {
+        previous = listener;
+        abandoned = listener != null && listener.isAbandoned();
+      }
+      if (abandoned) {
+        positions.set(position);
+      }
+    }
+    return positions;
   }
 
   void notifyWaiter(int position, Outcome outcome) {

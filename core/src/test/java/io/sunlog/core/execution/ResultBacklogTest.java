@@ -3,20 +3,17 @@ package io.sunlog.core.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.execution.machine.BatchExecutor;
-import io.sunlog.core.model.clock.ClockReading;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.CommandBatchBuilder;
 import io.sunlog.core.model.log.IntentId;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
-import io.sunlog.core.model.support.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands of one byte whose results have 1 MiB. */
 class ResultBacklogTest {
@@ -24,8 +21,6 @@ class ResultBacklogTest {
 
   /** The feed's backlog of 16 MiB, and the results between two suspensions. */
   private static final int MAX_UNWRITTEN_COUNT = 24;
-
-  private static final long WRITE_NANOS_PER_RESULT = 10 * Timeouts.MILLISECOND;
 
   private final ManualExecutor executor = new ManualExecutor();
   private final List<Long> executedIndexes = new ArrayList<>();
@@ -92,30 +87,6 @@ class ResultBacklogTest {
   }
 
   @Test
-  void costOfACommandIncludesTheWaitOfItsResultForTheFeed() {
-    ApplierFixture fixture = ApplierFixture.createFixture(stateMachine);
-    commitBatch(fixture, COMMAND_COUNT);
-
-    executeAtWriteRate(fixture);
-
-    assertThat(fixture.applier().getCosts().getMeanNanos())
-        .isBetween(0.5 * WRITE_NANOS_PER_RESULT, 1.5 * WRITE_NANOS_PER_RESULT);
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-53", withExceptions = AssertionError.class)
-  void firstWindowAfterCheapCommandsIsAppliedWithinTenSeconds() {
-    ApplierFixture fixture = ApplierFixture.createFixture(stateMachine);
-    CommandCosts costs = new CommandCosts(fixture.context(), true);
-    costs.recordExecution(6_000, 0);
-    for (long count = costs.estimateCommandCount(166 * Timeouts.MILLISECOND); count > 0; count--) {
-      commitBatch(fixture, 1);
-    }
-
-    assertThat(executeAtWriteRate(fixture)).isLessThan(10_000 * Timeouts.MILLISECOND);
-  }
-
-  @Test
   void partsOfAnEntryExpandToItsCommands() {
     IntentId intent = new IntentId(new LogPosition(3, 2), 50);
     LogEntry entry =
@@ -138,20 +109,6 @@ class ResultBacklogTest {
       fixture.local().disk().getFeed().completeWrites(writtenCount);
     }
     runUntilIdle(applier);
-  }
-
-  /** Applies the committed commands, and returns the time that the feed's writes took. */
-  private long executeAtWriteRate(ApplierFixture fixture) {
-    long nowNanos = 0;
-    for (long index = 1;
-        fixture.applier().getAppliedIndex() < fixture.log().getCommitIndex();
-        index++) {
-      runUntilIdle(fixture.applier());
-      nowNanos += WRITE_NANOS_PER_RESULT;
-      fixture.context().advanceClocks(new ClockReading(nowNanos, nowNanos));
-      fixture.local().disk().getFeed().completeWrites(index);
-    }
-    return nowNanos;
   }
 
   private void runUntilIdle(Applier applier) {

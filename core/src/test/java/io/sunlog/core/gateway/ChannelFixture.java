@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 
 /** A channel whose batches the test receives. */
 public final class ChannelFixture implements ChannelHost {
-  private final ApplierFixture replica = ApplierFixture.createFixture(new EchoStateMachine());
+  final ApplierFixture replica = ApplierFixture.createFixture(new EchoStateMachine());
   public final ReplicaContext context = replica.context();
   public final ScopeMeter scopeMeter = new ScopeMeter(context, replica.applier());
   final GatewayIntake intake = new GatewayIntake(context, new LoadMeter(context), scopeMeter);

@@ -6,8 +6,10 @@ import io.sunlog.core.gateway.PendingBatch;
 import io.sunlog.core.gateway.RequestChannel;
 import io.sunlog.core.model.clock.ClockReading;
 import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.request.OutcomeListener;
 import io.sunlog.core.model.request.Request;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -36,7 +38,25 @@ public final class DirectChannel implements ChannelHost {
   }
 
   public void submitRequest(Request request, Consumer<Outcome> callback) {
-    Outcome refusal = channel.addRequest(request, (_, _, outcome) -> callback.accept(outcome), 0);
+    submitRequest(request, () -> false, callback);
+  }
+
+  /** {@code abandoned} is the request's {@link OutcomeListener#isAbandoned}. */
+  public void submitRequest(
+      Request request, BooleanSupplier abandoned, Consumer<Outcome> callback) {
+    OutcomeListener listener =
+        new OutcomeListener() {
+          @Override
+          public void handleOutcome(long requestId, long sequence, Outcome outcome) {
+            callback.accept(outcome);
+          }
+
+          @Override
+          public boolean isAbandoned() {
+            return abandoned.getAsBoolean();
+          }
+        };
+    Outcome refusal = channel.addRequest(request, listener, 0);
     if (refusal != null) {
       deliveryScheduler.execute(() -> callback.accept(refusal));
     }

@@ -16,7 +16,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
@@ -109,7 +108,8 @@ public final class Sockets {
 
   /** Resolves the host of {@code address} again. This may block. */
   static InetSocketAddress resolveAddress(InetSocketAddress address) throws UnknownHostException {
-    return new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort());
+    return new InetSocketAddress(
+        HostNameCache.resolveName(address.getHostString()), address.getPort());
   }
 
   static String formatAddress(InetSocketAddress address) {

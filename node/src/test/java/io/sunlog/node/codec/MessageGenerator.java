@@ -417,7 +417,7 @@ public final class MessageGenerator {
   }
 
   private Proposal nextProposal() {
-    return new Proposal(nextBatch(), nextIntent(), random.nextInt(4));
+    return new Proposal(nextBatch(), nextIntent(), random.nextInt(4), random.nextInt(6000));
   }
 
   private CommandBatch nextBatch() {

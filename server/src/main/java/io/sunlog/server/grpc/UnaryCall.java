@@ -42,7 +42,7 @@ final class UnaryCall implements ResponseSink {
   }
 
   /** Null once cancelled, since the pending request would retain memory that is not charged. */
-  private @Nullable StreamObserver<InputStream> call;
+  private volatile @Nullable StreamObserver<InputStream> call;
 
   UnaryCall(ServerCallStreamObserver<InputStream> call) {
     this.call = call;

@@ -18,7 +18,7 @@ final class UnsentResponses implements ResponseSink {
   private final MemoryAccount.Charge charge;
 
   /** Null once the stream has closed. */
-  private @Nullable CoalescedTask sender;
+  private volatile @Nullable CoalescedTask sender;
 
   private long unsentBytes;
   private int lastBatchBytes;

@@ -20,9 +20,11 @@ import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import java.util.EnumSet;
 import java.util.Iterator;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,37 @@ public final class RequestHandler {
   private final ResponseSink sink;
   private final MemoryAccount account;
   private final PollPacer.LoopCounter counter;
-  private final OutcomeListener listener = this::handleOutcome;
+  private final Listener listener =
+      new Listener(OptionalLong.empty(), AnswerEncoder::encodeAnswer, null);
+
+  /** Takes the outcomes of the requests that share a deadline and the encoding of their answers. */
+  private final class Listener implements OutcomeListener {
+    /** On the clock of {@link System#nanoTime}. */
+    final OptionalLong deadlineNanos;
+
+    private final BiConsumer<Outcome.Answered, ProtoOutput> answerEncoder;
+    private final BatchClock.@Nullable IssuedToken token;
+
+    Listener(
+        OptionalLong deadlineNanos,
+        BiConsumer<Outcome.Answered, ProtoOutput> answerEncoder,
+        BatchClock.@Nullable IssuedToken token) {
+      this.answerEncoder = answerEncoder;
+      this.deadlineNanos = deadlineNanos;
+      this.token = token;
+    }
+
+    @Override
+    public void handleOutcome(long requestId, long sequence, Outcome outcome) {
+      RequestHandler.this.handleOutcome(requestId, sequence, outcome, answerEncoder, token);
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return isClientGone()
+          || (deadlineNanos.isPresent() && System.nanoTime() - deadlineNanos.getAsLong() >= 0);
+    }
+  }
 
   RequestHandler(
       RequestService service,
@@ -81,6 +113,14 @@ public final class RequestHandler {
    */
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
     BatchClock clock = service.createClock(batch.getHeader());
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(batch.getHeader().getTimeoutMs());
+    Listener batchListener =
+        timeoutNanos > 0
+            ? new Listener(
+                OptionalLong.of(System.nanoTime() + timeoutNanos),
+                AnswerEncoder::encodeAnswer,
+                null)
+            : listener;
     Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
     return () -> {
       if (!slices.hasNext()) {
@@ -91,7 +131,7 @@ public final class RequestHandler {
         sendResponse(slice.requestId(), ParsedSizeLimit.createRefusal());
       } else if (batch.acceptsStaleness(slice)
           || admitOperation(slice.operation(), slice.requestId())) {
-        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock);
+        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock, batchListener);
       }
       return true;
     };
@@ -103,7 +143,11 @@ public final class RequestHandler {
     if (StalenessField.readFrom(request) > 0
         || admitOperation(request.getOperationCase(), requestId)) {
       executeRequest(
-          caller, request, requestId, service.createClock(RequestBatch.getDefaultInstance()));
+          caller,
+          request,
+          requestId,
+          service.createClock(RequestBatch.getDefaultInstance()),
+          listener);
     }
   }
 
@@ -122,7 +166,11 @@ public final class RequestHandler {
   }
 
   private void executeRequest(
-      Caller caller, io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
+      Caller caller,
+      io.sunlog.api.v1.Request request,
+      long requestId,
+      BatchClock clock,
+      Listener batchListener) {
     Response.Builder refusal = caller.admitRequest(request);
     if (refusal != null) {
       if (refusal.getReason().equals(Responses.OVERLOADED)) {
@@ -143,7 +191,7 @@ public final class RequestHandler {
             RECOVER,
             EXPLAIN_CONTROLLER ->
             executeUnbatched(request, requestId);
-        default -> submitRequest(request, requestId, clock);
+        default -> submitRequest(request, requestId, clock, batchListener);
       }
     } catch (IllegalArgumentException invalid) {
       sendResponse(requestId, Responses.createInvalid(invalid));
@@ -163,10 +211,11 @@ public final class RequestHandler {
     service.recordOverload();
   }
 
-  private void submitRequest(io.sunlog.api.v1.Request request, long requestId, BatchClock clock) {
+  private void submitRequest(
+      io.sunlog.api.v1.Request request, long requestId, BatchClock clock, Listener batchListener) {
 
     Request translated = translator.translateRequest(request);
-    OutcomeListener outcomeListener = listener;
+    OutcomeListener outcomeListener = batchListener;
     if (translated instanceof Request.Read read) {
       CallerTime callerTime = clock.parseCallerTime(request);
       int maxStalenessMillis = StalenessField.readFrom(request);
@@ -176,13 +225,14 @@ public final class RequestHandler {
       translated = new Request.Read(read.query(), stale ? null : callerTime, stale);
       if (stale) {
         outcomeListener =
-            createListener(
+            new Listener(
+                batchListener.deadlineNanos,
                 (answer, output) ->
                     AnswerEncoder.encodeStaleAnswer(answer, stalenessMillis, output),
                 null);
       } else if (!clock.hasIssuedToken()) {
         BatchClock.IssuedToken token = clock.issueToken();
-        outcomeListener = createListener(token::encodeAnswer, token);
+        outcomeListener = new Listener(batchListener.deadlineNanos, token::encodeAnswer, token);
       }
     } else if (translated instanceof Request.Control) {
       MemoryAccount.Charge charge = chargeRequest(requestId);
@@ -192,21 +242,11 @@ public final class RequestHandler {
       outcomeListener =
           (id, sequence, outcome) -> {
             charge.setBytes(0);
-            handleOutcome(id, sequence, outcome);
+            listener.handleOutcome(id, sequence, outcome);
           };
     }
     counter.recordRequest();
     submitter.submitRequest(translated, outcomeListener, requestId);
-  }
-
-  private void handleOutcome(long requestId, long sequence, Outcome outcome) {
-    handleOutcome(requestId, sequence, outcome, AnswerEncoder::encodeAnswer, null);
-  }
-
-  private OutcomeListener createListener(
-      BiConsumer<Outcome.Answered, ProtoOutput> answerEncoder,
-      BatchClock.@Nullable IssuedToken token) {
-    return (id, sequence, outcome) -> handleOutcome(id, sequence, outcome, answerEncoder, token);
   }
 
   private void handleOutcome(

@@ -16,6 +16,9 @@ public interface ResponseSink {
     addEncoded(requestId, response, (message, output) -> output.writeFields(message));
   }
 
-  /** Returns whether the client is gone, so that further responses need no encoding. */
+  /**
+   * Returns whether the client is gone, so that further responses need no encoding. Any thread may
+   * call it.
+   */
   boolean isClosed();
 }

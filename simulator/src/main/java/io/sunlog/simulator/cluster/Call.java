@@ -17,6 +17,7 @@ public final class Call {
   private @Nullable Outcome outcome;
   private @Nullable Response response;
   private Runnable callback = () -> {};
+  private boolean cancelled;
 
   Call(long invokeNanos) {
     this.invokeNanos = invokeNanos;
@@ -44,6 +45,15 @@ public final class Call {
   /** Returns the latency of a call that is done. */
   public Duration getLatency() {
     return Duration.ofNanos(completeNanos - invokeNanos);
+  }
+
+  /** Tells the gateway that the caller has left. The call still gets its outcome. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
   }
 
   /** Sets the action to run when this pending call gets its outcome. */

@@ -37,6 +37,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -255,7 +256,7 @@ final class ReplicaProcess implements Effects {
   /**
    * Calls {@code callback} after the step that produces the outcome, or never if the process ends.
    */
-  void submitRequest(Request request, Consumer<Outcome> callback) {
+  void submitRequest(Request request, BooleanSupplier abandoned, Consumer<Outcome> callback) {
     Consumer<Outcome> checkAnswer =
         request instanceof Request.Read read && !read.stale()
             ? environment.logs.getReads().createCheck(self, read.query())
@@ -272,7 +273,7 @@ final class ReplicaProcess implements Effects {
         };
     runAction(
         () -> {
-          channel.submitRequest(request, deliverOutcome);
+          channel.submitRequest(request, abandoned, deliverOutcome);
           if (request instanceof Request.Control) {
             requestFlush();
           }

@@ -322,6 +322,7 @@ public final class SimulatedCluster {
     Request read = new Request.Read(query, null, true);
     process.submitRequest(
         read,
+        () -> false,
         outcome -> {
           Response.Builder response = translator.translateOutcome(read, outcome);
           if (outcome instanceof Outcome.Answered) {
@@ -342,6 +343,7 @@ public final class SimulatedCluster {
       operators.observeSubmission(request, call);
       process.submitRequest(
           timedRequest,
+          call::isCancelled,
           outcome -> {
             checkRead.accept(outcome);
             Response response = translator.translateOutcome(request, outcome).build();

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link has a backlog whose cause is a follower or the load, and not the leader. */
 class BacklogAttributionTest extends LivenessScenario {
@@ -91,7 +90,6 @@ class BacklogAttributionTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
   void otherWritesDoNotWaitTenSecondsForTheBytesOfABurst() {
     startRetriedBurst();
 
@@ -100,7 +98,6 @@ class BacklogAttributionTest extends LivenessScenario {
 
   /** The 4 MB need 13 s to reach 8 followers. */
   @Test
-  @ExpectedToFail(value = "HANG-26", withExceptions = AssertionError.class)
   void retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites() {
     startCluster();
     List<Request> writes = new ArrayList<>();

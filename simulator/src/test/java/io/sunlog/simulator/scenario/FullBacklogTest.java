@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader changes while the pending writes reach {@link Limits#maxBacklogBytes}. */
 class FullBacklogTest extends LivenessScenario {
@@ -76,7 +75,6 @@ class FullBacklogTest extends LivenessScenario {
 
   /** As in the campaign's check, each gateway has one such write in flight. */
   @Test
-  @ExpectedToFail(value = "HANG-64", withExceptions = AssertionError.class)
   void singleWriteSucceedsWithinTenSecondsAlthoughTheLoadExceedsASmallBacklog() {
     builder.setLimits(new Limits.Builder().setMaxBatchBytes(256).setMaxBacklogBytes(4096).build());
     startCluster();

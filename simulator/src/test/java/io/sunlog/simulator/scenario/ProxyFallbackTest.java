@@ -14,7 +14,6 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower that withholds its vote must be usable as a proxy. */
 class ProxyFallbackTest extends LivenessScenario {
@@ -83,7 +82,6 @@ class ProxyFallbackTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-103", withExceptions = AssertionError.class)
   void gatewayLeavesAProxyThatAnswersOnlyReads() {
     startWithRefusingProxies(ReplicaSets.EMPTY);
     network.rewriteMessagesFrom(

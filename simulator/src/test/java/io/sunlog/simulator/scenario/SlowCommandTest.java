@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts of commands that take milliseconds each. */
 class SlowCommandTest extends Scenario {
@@ -101,7 +100,6 @@ class SlowCommandTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-30", withExceptions = AssertionError.class)
   void writesResumeAfterAFirstWindowOfVerySlowCommands() {
     startSlowCluster(ofMillis(60));
     submitBurst(TOKYO_1, 1, SLOW_RECORD_BYTES);

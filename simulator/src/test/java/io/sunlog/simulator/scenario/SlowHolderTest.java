@@ -491,6 +491,12 @@ class SlowHolderTest extends CrashedHoldersScenario {
 
   private void rollBackSeoulAndCapHolder(boolean reportsCommit) {
     startCluster();
+    if (!reportsCommit) {
+      // A leader keeps only as many bytes uncommitted as it has recently committed in a second.
+      appendLongTail();
+      appendLongTail();
+      cluster.runFor(ofSeconds(1));
+    }
     MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
     network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
     network.cutLink(TOKYO_2, SEOUL);

@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Divides the batches that exceed the {@link ExecutionWindow} into consecutive entries. A resent
- * copy continues where the last entry ended. Sessions suppress the repeated commands of a batch
- * that it has forgotten.
+ * Divides the batches that exceed the {@link AppendWindow} into consecutive entries. A resent copy
+ * continues where the last entry ended. Sessions suppress the repeated commands of a batch that it
+ * has forgotten.
  */
 final class BatchSlicer {
   private static final int MAX_BATCH_COUNT = 128;
@@ -22,12 +22,18 @@ final class BatchSlicer {
 
   private final SequencedMap<Key, Progress> unfinished = new LinkedHashMap<>();
 
+  /** Returns the ordinal of the first command of {@code batch} that no slice has included. */
+  int getNextOrdinal(CommandBatch batch) {
+    Progress progress =
+        unfinished.isEmpty() ? null : unfinished.get(new Key(batch.getOrigin(), batch.getScope(0)));
+    return progress != null && progress.batch().equals(batch) ? progress.nextOrdinal() : 0;
+  }
+
   /** Returns up to {@code maxCount} commands of {@code batch} that no earlier call has returned. */
   Slice takeSlice(CommandBatch batch, long maxCount) {
+    int fromOrdinal = getNextOrdinal(batch);
     Key key = new Key(batch.getOrigin(), batch.getScope(0));
-    Progress progress = unfinished.remove(key);
-    int fromOrdinal =
-        progress != null && progress.batch().equals(batch) ? progress.nextOrdinal() : 0;
+    unfinished.remove(key);
     int toOrdinal = fromOrdinal + Math.clamp(maxCount, 1, batch.getCommandCount() - fromOrdinal);
     boolean last = toOrdinal == batch.getCommandCount();
     if (!last) {

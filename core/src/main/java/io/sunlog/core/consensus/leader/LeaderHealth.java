@@ -72,15 +72,19 @@ final class LeaderHealth {
     return links;
   }
 
-  /** Returns the most severe reason to replace this leader, or null. Call it at each tick. */
-  @Nullable Impairment findImpairment() {
+  /**
+   * Returns the most severe reason to replace this leader, or null. Call it at each tick.
+   *
+   * @param congested see {@link LinkHealth#checkBacklog}
+   */
+  @Nullable Impairment findImpairment(boolean congested) {
     if (!local.disk().isStalled()) {
       sinceDiskProgress.restart();
     }
     String reason = findReasonToStepDown();
     if (reason != null) {
       return Impairment.ofLostQuorum(reason);
-    } else if (links.checkBacklog()) {
+    } else if (links.checkBacklog(congested)) {
       return reportSlowLinks();
     } else if (lacksOnlyWitnesses()) {
       return Impairment.ofOwnFault("slow leader", "too few peers reply to the leader", false);

@@ -43,6 +43,7 @@ public final class LeaderRole {
   private final Tuner tuner;
   private final LeaseHolder holder;
   private final ProposalRouter proposals;
+  private final AppendWindow window;
   private final ReplicaContext.Stopwatch sinceHandoff;
 
   /** Outlives a handoff, for as long as this replica retransmits its tail. */
@@ -70,6 +71,7 @@ public final class LeaderRole {
     handoff = new Handoff(context, local);
     local.log().addListener(handoff);
     proposals = new ProposalRouter(context, local, holder);
+    window = new AppendWindow(context, local, applier);
     sinceHandoff = context.createStopwatch();
   }
 
@@ -243,6 +245,8 @@ public final class LeaderRole {
   }
 
   public void advanceTime() {
+    Leadership active = getActiveLeadership();
+    window.advanceTime(active == null ? null : active.getHealth().getLinks());
     if (leadership == null) {
       return;
     }
@@ -275,7 +279,7 @@ public final class LeaderRole {
         active.getQuorumChanger().appendNextStep();
       }
       active.proposeDueCommands(proposals.getIncoming());
-      proposals.appendProposals(active);
+      proposals.appendProposals(active, window);
     }
     if (replicator != null) {
       replicator.sendAppends();
@@ -293,7 +297,7 @@ public final class LeaderRole {
 
   private void startLeadership(Payload firstEntry) {
     Replicator replicator = new Replicator(context, local, recovery, snapshotter);
-    leadership = new Leadership(context, local, applier, replicator, holder, firstEntry);
+    leadership = new Leadership(context, local, applier, replicator, holder, window, firstEntry);
     local.log().discardInheritedGain();
     recovery.getOwnEntries().recordTakeover(replicator.getTakeoverIndex());
     terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
@@ -306,7 +310,8 @@ public final class LeaderRole {
     if (recovery.getEpochGuard().isIdentificationDue()) {
       resignLeadership(
           active, "all replicas will elect a leader, which gives the upgraded log its epoch");
-    } else if (!leaveIfImpaired(active, active.getHealth().findImpairment(), isEligible)
+    } else if (!leaveIfImpaired(
+            active, active.getHealth().findImpairment(window.isLimitedByLinks()), isEligible)
         && !leaveIfImpaired(active, findBlockedRevocation(active), isEligible)
         && replicator.isEstablished()) {
       active.appendDueEntries();

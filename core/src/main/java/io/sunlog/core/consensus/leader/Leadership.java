@@ -40,7 +40,7 @@ final class Leadership {
   private final ReportedVersions versions;
   private final AppendedBatches appendedBatches;
   private final BatchSlicer slicer = new BatchSlicer();
-  private final ExecutionWindow executionWindow;
+  private final AppendWindow window;
   private final IndexWindow indexWindow;
   private final LeaderHealth health;
   private final ReplicaContext.Stopwatch sinceScheduling;
@@ -67,6 +67,7 @@ final class Leadership {
       Applier applier,
       Replicator replicator,
       LeaseHolder holder,
+      AppendWindow window,
       Payload firstEntry) {
     this.context = context;
     this.local = local;
@@ -76,7 +77,8 @@ final class Leadership {
     quorumChanger = new QuorumChanger(context, log, replicator, applier);
     grantor = new Grantor(context, local, applier, replicator, holder.getWitness());
     appendedBatches = new AppendedBatches(context.getReplicaCount());
-    executionWindow = new ExecutionWindow(context, local, applier);
+    this.window = window;
+    window.startLeadership();
     health = new LeaderHealth(context, local, applier, replicator, firstEntry);
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
@@ -142,7 +144,7 @@ final class Leadership {
     return health.isBootstrapComplete()
         && quorumChanger.isMinimumInForce()
         && !isBacklogFull()
-        && !executionWindow.isFull();
+        && window.checkRoom();
   }
 
   /** Returns whether this leadership has recently appended all commands of {@code batch}. */
@@ -150,8 +152,7 @@ final class Leadership {
     return appendedBatches.containsBatch(batch);
   }
 
-  void appendBatch(CommandBatch batch, @Nullable IntentId intent) {
-    checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
+  private void appendWholeBatch(CommandBatch batch, @Nullable IntentId intent) {
     long lastIndex = log.appendBatch(replicator.getTerm(), batch, intent);
     appendedBatches.addBatch(batch);
     if (batch.isScheduled()) {
@@ -164,22 +165,26 @@ final class Leadership {
 
   /**
    * Appends the commands of {@code proposal} that the window admits, and returns it to {@code
-   * queue} if any remain.
+   * queue} if any remain. The batch of an {@code intent} is not divided.
    */
-  void appendAdmittedCommands(Proposal proposal, ProposalQueue queue) {
-    CommandBatch batch = proposal.batch();
-    if (batch.isScheduled()) {
-      appendBatch(batch, null);
-      return;
-    }
+  void appendAdmittedCommands(Proposal proposal, @Nullable IntentId intent, ProposalQueue queue) {
     checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
-
-    BatchSlicer.Slice slice = slicer.takeSlice(batch, executionWindow.countAdmittedCommands());
-    log.appendBatch(replicator.getTerm(), slice.commands(), null);
-    if (slice.last()) {
-      appendedBatches.addBatch(proposal.batch());
-    } else {
+    CommandBatch batch = proposal.batch();
+    boolean divisible = intent == null && !batch.isScheduled();
+    int count =
+        window.admitCommands(batch, divisible ? slicer.getNextOrdinal(batch) : 0, divisible);
+    if (count == 0) {
       queue.restoreFirst(proposal);
+    } else if (!divisible) {
+      appendWholeBatch(batch, intent);
+    } else {
+      BatchSlicer.Slice slice = slicer.takeSlice(batch, count);
+      log.appendBatch(replicator.getTerm(), slice.commands(), null);
+      if (slice.last()) {
+        appendedBatches.addBatch(batch);
+      } else {
+        queue.restoreFirst(proposal);
+      }
     }
   }
 
@@ -190,14 +195,8 @@ final class Leadership {
     }
   }
 
-  /** Returns whether the cost of the recent commands makes proposals wait for seconds. */
-  boolean hasSlowCommands() {
-    return executionWindow.hasSlowCommands();
-  }
-
   /** Appends or schedules the entries that the leader itself originates. */
   void appendDueEntries() {
-    executionWindow.advanceTime();
     if (isBacklogFull()) {
       return;
     }

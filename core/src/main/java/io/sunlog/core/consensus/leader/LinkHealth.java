@@ -12,6 +12,9 @@ final class LinkHealth {
   /** A link's backlog of this age is late. A gateway that sheds load keeps it far shorter. */
   private static final long MAX_BACKLOG_AGE_NANOS = 2000 * Timeouts.MILLISECOND;
 
+  /** A congested {@link AppendWindow} keeps at least this backlog on the links. */
+  private static final long MIN_BACKLOG_AGE_NANOS = 150 * Timeouts.MILLISECOND;
+
   /** For this long a late backlog may be that of a burst, or of one large entry. */
   private static final long MAX_LATE_DURATION_NANOS = Timeouts.REQUEST_TIMEOUT_NANOS;
 
@@ -49,11 +52,18 @@ final class LinkHealth {
   /**
    * Returns whether another replica should lead, because writes queue on this leader's links and a
    * {@link LinkProbe} has found faster ones. Call it at each tick.
+   *
+   * @param congested whether the {@link AppendWindow} keeps most of the backlog off the links
    */
-  boolean checkBacklog() {
-    boolean slowUplink = checkCommitBacklog();
+  boolean checkBacklog(boolean congested) {
+    boolean slowUplink = checkCommitBacklog(congested);
     boolean slowDownlink = checkProposalBacklog();
     return (slowUplink || slowDownlink) && local.peers().canElectWithoutThisReplica();
+  }
+
+  /** Returns whether a replication quorum receives its entries without a backlog. */
+  boolean hasTimelyQuorum() {
+    return backlogs.hasTimelyQuorum(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
   /** Returns the set of peers that proposals are known to reach sooner than this leader. */
@@ -72,13 +82,16 @@ final class LinkHealth {
         && local.peers().canElectWithoutThisReplica();
   }
 
-  private boolean checkCommitBacklog() {
-    if (!backlogs.delaysCommitsBy(MAX_BACKLOG_AGE_NANOS)) {
-      sinceTimelyCommits.restart();
-      uplinks.resetResults();
+  private boolean checkCommitBacklog(boolean congested) {
+    long ageNanos = congested ? MIN_BACKLOG_AGE_NANOS : MAX_BACKLOG_AGE_NANOS;
+    if (!backlogs.delaysCommitsBy(ageNanos)) {
+      if (!congested) {
+        sinceTimelyCommits.restart();
+        uplinks.resetResults();
+      }
       return false;
     }
-    return (uplinks.checkFasterPeer(MAX_BACKLOG_AGE_NANOS) || isTooSlowToProbe())
+    return (uplinks.checkFasterPeer(ageNanos) || isTooSlowToProbe())
         && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
             || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
   }

@@ -1,7 +1,9 @@
 package io.sunlog.core.consensus.leader;
 
 import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.IntentId;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Proposal;
@@ -9,9 +11,16 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded queue of batches on their way to, or into, the leader's log. */
 public final class ProposalQueue {
@@ -21,6 +30,9 @@ public final class ProposalQueue {
   /** The delay from which the queue is reordered, and the interval between two such passes. */
   private static final long REORDER_INTERVAL_NANOS = 250 * Timeouts.MILLISECOND;
 
+  /** An older proposal goes last, as its answer would probably follow its timeout. */
+  private static final long MAX_PROMISING_AGE_NANOS = 3500 * Timeouts.MILLISECOND;
+
   /** An eviction frees this part of the queue, which amortizes its pass over all proposals. */
   private static final int EVICTION_DIVISOR = 8;
 
@@ -29,7 +41,10 @@ public final class ProposalQueue {
   private final ArrayDeque<QueuedProposal> proposals = new ArrayDeque<>();
   private long sizeBytes;
   private long commandCount;
-  private long removedArrivalNanos;
+  private @Nullable QueuedProposal lastRemoved;
+
+  private record Identity(
+      BatchOrigin origin, long firstScope, int commandCount, @Nullable IntentId intent) {}
 
   ProposalQueue(ReplicaContext context) {
     this.context = context;
@@ -39,44 +54,38 @@ public final class ProposalQueue {
   /** Queues {@code proposal}, or drops it if the queue is full; its source will send it again. */
   public void addProposal(Proposal proposal) {
     if (sizeBytes < context.getLimits().maxBacklogBytes() && proposal.hopCount() <= MAX_HOP_COUNT) {
-      proposals.addLast(new QueuedProposal(proposal, context.getNowNanos()));
-      updateTotals(proposal, 1);
+      long nowNanos = context.getNowNanos();
+      addLast(
+          new QueuedProposal(
+              proposal, nowNanos, nowNanos - proposal.ageMillis() * Timeouts.MILLISECOND));
     }
   }
 
   /**
-   * Queues {@code proposal}, for which a full queue drops older ones. A reordered queue starts with
-   * those of the highest priority, and keeps them.
+   * Queues {@code proposal}, for which a full queue drops the oldest proposals of the flows with
+   * the largest backlog: their requests are the likeliest to time out before a commit.
    */
   public void addProposalEvictingOldest(Proposal proposal) {
     long maxBytes = context.getLimits().maxBacklogBytes();
-    if (sizeBytes >= maxBytes && sinceReorder.hasElapsed(2 * REORDER_INTERVAL_NANOS)) {
-      evictProposals(maxBytes - maxBytes / EVICTION_DIVISOR);
+    if (sizeBytes >= maxBytes) {
+      List<QueuedProposal> live = takeLiveProposals();
+      Set<QueuedProposal> kept = Collections.newSetFromMap(new IdentityHashMap<>());
+      long remainingBytes = maxBytes - maxBytes / EVICTION_DIVISOR;
+      for (QueuedProposal queued :
+          FairOrder.sortProposals(live.reversed(), Proposal::getSizeBytes)) {
+        remainingBytes -= Proposal.getSizeBytes(queued.proposal().batch());
+        if (remainingBytes > 0) {
+          kept.add(queued);
+        }
+      }
+      live.stream().filter(kept::contains).forEach(this::addLast);
     }
     addProposal(proposal);
   }
 
-  /**
-   * Drops the resent copies, and then the oldest proposals until the size is below {@code
-   * targetBytes}: their requests are the likeliest to time out before a commit. Each client's
-   * newest proposal is dropped last, so that other clients' bursts do not starve a single write.
-   */
-  private void evictProposals(long targetBytes) {
-    List<QueuedProposal> distinct = ProposalOrder.removeCopies(proposals);
-    BitSet newest = ProposalOrder.findNewestOfEachClient(distinct);
-    removeAll();
-    distinct.forEach(queued -> updateTotals(queued.proposal(), 1));
-    for (int index = 0; index < distinct.size(); index++) {
-      QueuedProposal queued = distinct.get(index);
-      if (sizeBytes < targetBytes || newest.get(index)) {
-        proposals.addLast(queued);
-      } else {
-        updateTotals(queued.proposal(), -1);
-      }
-    }
-    while (sizeBytes >= targetBytes) {
-      removeFirst();
-    }
+  /** Returns whether the gateway of {@code proposal} has stopped waiting for it. */
+  static boolean isExpired(Proposal proposal) {
+    return proposal.ageMillis() * Timeouts.MILLISECOND >= Timeouts.REQUEST_TIMEOUT_NANOS;
   }
 
   /** Queues {@code added}, which are of one kind, in batches without an origin. */
@@ -117,39 +126,75 @@ public final class ProposalQueue {
     commandCount = 0;
   }
 
+  /** Returns the first proposal, with its present age. */
   Proposal removeFirst() {
-    removedArrivalNanos = proposals.getFirst().arrivalNanos();
-    Proposal proposal = proposals.removeFirst().proposal();
+    QueuedProposal queued = proposals.removeFirst();
+    lastRemoved = queued;
+    Proposal proposal = queued.proposal();
     updateTotals(proposal, -1);
-    return proposal;
+    int ageMillis =
+        Math.clamp(
+            (context.getNowNanos() - queued.admissionNanos()) / Timeouts.MILLISECOND,
+            0,
+            Integer.MAX_VALUE);
+    return ageMillis == proposal.ageMillis()
+        ? proposal
+        : new Proposal(proposal.batch(), proposal.intent(), proposal.hopCount(), ageMillis);
   }
 
   /** Puts back the last result of {@link #removeFirst}, or a part of it. */
   void restoreFirst(Proposal proposal) {
-    proposals.addFirst(new QueuedProposal(proposal, removedArrivalNanos));
+    QueuedProposal removed = Objects.requireNonNull(lastRemoved);
+    proposals.addFirst(
+        new QueuedProposal(proposal, removed.arrivalNanos(), removed.admissionNanos()));
     updateTotals(proposal, 1);
   }
 
-  /**
-   * Lets other clients' writes pass a burst. It also drops the proposals whose requests have timed
-   * out, and those that would leave no room for new ones.
-   */
-  void reorderIfDelayed() {
-    long nowNanos = context.getNowNanos();
-    if (!sinceReorder.restartIfElapsed(REORDER_INTERVAL_NANOS)
-        || proposals.stream()
-            .allMatch(queued -> nowNanos - queued.arrivalNanos() < REORDER_INTERVAL_NANOS)) {
+  /** Lets other writes pass a burst, in the {@link FairOrder} of their {@code work}. */
+  void reorderIfDelayed(ToLongFunction<CommandBatch> work) {
+    if (!sinceReorder.restartIfElapsed(REORDER_INTERVAL_NANOS)) {
       return;
     }
-    List<QueuedProposal> current = ProposalOrder.removeCopies(proposals);
-    current.removeIf(queued -> nowNanos - queued.arrivalNanos() >= Timeouts.REQUEST_TIMEOUT_NANOS);
-    removeAll();
-    for (QueuedProposal queued : ProposalOrder.sortByBacklog(current)) {
-      if (sizeBytes < context.getLimits().maxBacklogBytes() / 2) {
-        proposals.addLast(queued);
-        updateTotals(queued.proposal(), 1);
+    long nowNanos = context.getNowNanos();
+    if (proposals.stream()
+        .anyMatch(queued -> nowNanos - queued.arrivalNanos() >= REORDER_INTERVAL_NANOS)) {
+      Map<Boolean, List<QueuedProposal>> byLateness =
+          takeLiveProposals().stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      queued ->
+                          queued.proposal().intent() == null
+                              && nowNanos - queued.admissionNanos() >= MAX_PROMISING_AGE_NANOS));
+      FairOrder.sortProposals(byLateness.getOrDefault(false, List.of()), work)
+          .forEach(this::addLast);
+      byLateness.getOrDefault(true, List.of()).forEach(this::addLast);
+    }
+  }
+
+  /** Empties the queue, and returns its proposals except the expired ones and resent copies. */
+  private List<QueuedProposal> takeLiveProposals() {
+    Set<Identity> identities = new HashSet<>();
+    List<QueuedProposal> live = new ArrayList<>();
+    for (QueuedProposal queued : proposals) {
+      CommandBatch batch = queued.proposal().batch();
+      if (context.getNowNanos() - queued.admissionNanos() < Timeouts.REQUEST_TIMEOUT_NANOS
+          && (!batch.getOrigin().hasGateway()
+              || identities.add(
+                  new Identity(
+                      batch.getOrigin(),
+                      batch.getScope(0),
+                      batch.getCommandCount(),
+                      queued.proposal().intent())))) {
+        live.add(queued);
       }
     }
+    removeAll();
+    return live;
+  }
+
+  private void addLast(QueuedProposal queued) {
+    proposals.addLast(queued);
+    updateTotals(queued.proposal(), 1);
   }
 
   /** Sends all proposals to {@code recipient}. */

@@ -73,18 +73,19 @@ final class ProposalRouter {
   }
 
   /** Appends the queued batches, or routes them to their holders, while the log has room. */
-  void appendProposals(Leadership leadership) {
+  void appendProposals(Leadership leadership, AppendWindow window) {
     requeueProposals();
-    if (leadership.hasSlowCommands()) {
-      incoming.reorderIfDelayed();
-    }
-    IndexWindow window = leadership.getIndexWindow();
+    incoming.reorderIfDelayed(window::estimateWork);
+    IndexWindow indexWindow = leadership.getIndexWindow();
     while (!incoming.isEmpty()
         && leadership.acceptsCommands()
-        && window.admitsCommands(incoming.getFirstCommandCount())) {
-      appendOrRoute(incoming.removeFirst(), leadership);
+        && indexWindow.admitsCommands(incoming.getFirstCommandCount())) {
+      Proposal proposal = incoming.removeFirst();
+      if (!ProposalQueue.isExpired(proposal)) {
+        appendOrRoute(proposal, leadership);
+      }
     }
-    window.resizeForDemand(incoming.getCommandCount());
+    indexWindow.resizeForDemand(incoming.getCommandCount());
     if (!incoming.isEmpty()) {
       leadership.requestFlushAfterExecution();
     }
@@ -140,7 +141,7 @@ final class ProposalRouter {
             "intent %d has a scope outside grant %d",
             intent.number(),
             grant.getIndex());
-        leadership.appendBatch(batch, intent);
+        leadership.appendAdmittedCommands(proposal, intent, incoming);
       }
     } else if (!leadership.hasAppended(batch)) {
       appendOrRouteUnregistered(proposal, grant, leadership);
@@ -156,10 +157,10 @@ final class ProposalRouter {
         && !leadership.getGrantor().admitGlobalCommand()) {
       deferred.addProposal(proposal);
     } else if (grant == null) {
-      leadership.appendAdmittedCommands(proposal, incoming);
+      leadership.appendAdmittedCommands(proposal, null, incoming);
     } else if (!grant.isActive()) {
       // Its gateway sent it before receiving the grant, and a detour would double its latency.
-      leadership.appendAdmittedCommands(proposal, incoming);
+      leadership.appendAdmittedCommands(proposal, null, incoming);
     } else if (holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (leadership.getGrantor().isRevoking(grant) || !holder.canReachHolder(grant)) {
@@ -172,7 +173,7 @@ final class ProposalRouter {
   private void forwardProposal(Proposal proposal) {
     IntentId intent = proposal.intent();
     if (intent != null && isRegistered(intent)) {
-      sendToLeader(proposal.batch(), intent, proposal.hopCount());
+      sendToLeader(proposal.createNextHop(intent));
       return;
     }
     Grant grant = findGrant(proposal.batch().getScope(0));
@@ -187,7 +188,7 @@ final class ProposalRouter {
     } else if (grant != null && proposal.hopCount() == 0 && holder.canReachHolder(grant)) {
       sendToHolder(grant, proposal);
     } else {
-      sendToLeader(proposal.batch(), null, proposal.hopCount());
+      sendToLeader(proposal.createNextHop(null));
     }
   }
 
@@ -232,7 +233,7 @@ final class ProposalRouter {
   /** An intent covers a whole batch, so the parts have none. */
   private List<Proposal> splitProposal(Proposal proposal) {
     return proposal.batch().split(this::findGrantIndex).stream()
-        .map(part -> new Proposal(part, null, proposal.hopCount()))
+        .map(part -> new Proposal(part, null, proposal.hopCount(), proposal.ageMillis()))
         .toList();
   }
 
@@ -247,15 +248,14 @@ final class ProposalRouter {
   private void sendToHolder(Grant grant, Proposal proposal) {
     routed.addProposal(grant, proposal);
     IntentId request = new IntentId(grant.getPosition(), IntentId.UNREGISTERED);
-    outgoing[grant.getHolder()].addProposal(
-        new Proposal(proposal.batch(), request, proposal.hopCount() + 1));
+    outgoing[grant.getHolder()].addProposal(proposal.createNextHop(request));
   }
 
-  /** Drops {@code batch} if no leader is known. */
-  private void sendToLeader(CommandBatch batch, @Nullable IntentId intent, int hopCount) {
+  /** Drops {@code proposal} if no leader is known. */
+  private void sendToLeader(Proposal proposal) {
     int leader = local.terms().getExpectedLeader();
     if (leader != Membership.NO_REPLICA) {
-      outgoing[leader].addProposal(new Proposal(batch, intent, hopCount + 1));
+      outgoing[leader].addProposal(proposal);
     }
   }
 }

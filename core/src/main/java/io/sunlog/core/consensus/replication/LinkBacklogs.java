@@ -96,6 +96,16 @@ public final class LinkBacklogs {
         .orElse(0.0);
   }
 
+  /** Returns whether a replication quorum has links without a backlog of {@code ageNanos}. */
+  public boolean hasTimelyQuorum(long ageNanos) {
+    return 1
+            + followers.stream()
+                .filter(progress -> isResponsive(progress) && !progress.probing)
+                .filter(progress -> !hasBacklog(progress, ageNanos))
+                .count()
+        >= local.log().getQuorums().replicationQuorum();
+  }
+
   /** Returns whether any link has a backlog of {@code ageNanos}. */
   public boolean hasAnyBacklog(long ageNanos) {
     return followers.stream().anyMatch(progress -> hasBacklog(progress, ageNanos));

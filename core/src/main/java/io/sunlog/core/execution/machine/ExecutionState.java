@@ -5,6 +5,7 @@ import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.CommandKinds;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.FeedRecordBuilder;
 import io.sunlog.core.model.log.LogEntry;
@@ -88,6 +89,7 @@ public final class ExecutionState {
     this.sessions = sessions;
     this.stateMachine = stateMachine;
     locks = new ScopeLocks(stateMachine);
+    sessions.enableProtocol(Payload.ClusterVersion.NONE.protocol());
   }
 
   /** Lets the state machine evict. It precedes every other use of this state. */
@@ -120,6 +122,7 @@ public final class ExecutionState {
   }
 
   void enableVersion(Payload.ClusterVersion version) {
+    sessions.enableProtocol(version.protocol());
     if (version.stateMachine() > enabledVersion) {
       enabledVersion = version.stateMachine();
       stateMachine.enableVersion(enabledVersion);
@@ -253,8 +256,11 @@ public final class ExecutionState {
       positions[offset] = cursor.getPosition();
     }
     sessions.prefetchSessions(payloads);
+    timer.startCommands();
     for (int offset = 0;
-        offset < count && feedRecord.getSizeBytes() < maxResultBytes && !timer.isSliceOver();
+        offset < count
+            && feedRecord.getSizeBytes() < maxResultBytes
+            && !timer.hasCommandEndedSlice();
         offset++) {
       if (defersLoads && pager != null && !pager.isScopeResident(scopes[offset])) {
         missingUnits = pager.findCommandLoads(payloads[offset].command());
@@ -272,7 +278,12 @@ public final class ExecutionState {
         ScopeLocks.unlockAfterCommand(stripes, appliedIndex);
       }
       nextOrdinal++;
-      timer.recordCommand();
+      byte[] command = payloads[offset].command();
+      timer.recordCommand(
+          stateMachine.estimateCommandNanos(command) > 0
+              ? CommandKinds.ESTIMATED
+              : CommandKinds.computeKind(command),
+          execution);
       feedRecord.addResult(execution.disposition(), execution.result());
       if (outcomes != null) {
         outcomes.addOutcome(positions[offset], createOutcome(execution));

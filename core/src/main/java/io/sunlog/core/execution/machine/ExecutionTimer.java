@@ -1,6 +1,11 @@
 package io.sunlog.core.execution.machine;
 
+import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.CommandKinds;
 import io.sunlog.core.model.support.Timeouts;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,12 @@ public final class ExecutionTimer {
   private volatile long queryNanos;
   private boolean sliced;
   private long startNanos;
+
+  /** When the last command ended, or its group began. */
+  private long commandStartNanos;
+
+  private final @Nullable KindCost[] costsByKind = new KindCost[CommandKinds.COUNT];
+  private final List<KindCost> costs = new ArrayList<>();
 
   /** {@code clock} is that of {@link BatchExecutor#getClock}. */
   public ExecutionTimer(@Nullable LongSupplier clock) {
@@ -46,6 +57,25 @@ public final class ExecutionTimer {
     startNanos = readNanos();
   }
 
+  /**
+   * Returns the costs of the commands since the last call. Only the executing thread may call it.
+   */
+  public List<KindCost> takeCosts() {
+    List<KindCost> taken = List.copyOf(costs);
+    taken.forEach(cost -> costsByKind[cost.getKind()] = null);
+    costs.clear();
+    return taken;
+  }
+
+  void startCommands() {
+    commandStartNanos = readNanos();
+  }
+
+  /** As {@link #isSliceOver}, at the time of the last reading for a command. */
+  boolean hasCommandEndedSlice() {
+    return sliced && commandStartNanos - startNanos >= SLICE_NANOS;
+  }
+
   boolean isSliceOver() {
     return sliced && readNanos() - startNanos >= SLICE_NANOS;
   }
@@ -53,10 +83,26 @@ public final class ExecutionTimer {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the executing thread writes it.
   void recordQuery(long durationNanos) {
     queryNanos += durationNanos;
-    recordCommand();
+    publishedCommandCount = ++commandCount;
   }
 
-  void recordCommand() {
+  void recordCommand(int kind, SessionTable.Execution execution) {
     publishedCommandCount = ++commandCount;
+    if (clock == null) {
+      return;
+    }
+    KindCost cost = costsByKind[kind];
+    if (cost == null) {
+      cost = new KindCost(kind);
+      costsByKind[kind] = cost;
+      costs.add(cost);
+    }
+    long endNanos = clock.getAsLong();
+    if (execution.disposition() == AppliedEntry.Disposition.EXECUTED) {
+      cost.addCommand(endNanos - commandStartNanos, execution.result().length);
+    } else {
+      cost.addSuppressedCommand();
+    }
+    commandStartNanos = endNanos;
   }
 }

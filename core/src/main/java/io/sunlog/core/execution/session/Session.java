@@ -46,8 +46,11 @@ final class Session {
   /** The index of the client's last entry, which orders evictions. */
   private long lastUsedIndex;
 
-  /** A lower sequence is never executed. */
+  /** A lower sequence is never executed, unless it is in {@link #skipped}. */
   private long firstKeptSequence = 1;
+
+  /** The sequences that had not arrived when the result of a later one was dropped. */
+  private SequenceSet skipped = SequenceSet.EMPTY;
 
   /** In [{@link #startOffset}, {@link #endOffset}), in increasing order of sequence. */
   private byte[] records;
@@ -77,6 +80,7 @@ final class Session {
     Session copy = new Session(issueIndex, randomBits, newCaptureCount, copyRecords(0));
     copy.lastUsedIndex = lastUsedIndex;
     copy.firstKeptSequence = firstKeptSequence;
+    copy.skipped = skipped;
     copy.endOffset = getUsedBytes();
     copy.resultCount = resultCount;
     copy.lastSequence = lastSequence;
@@ -99,8 +103,14 @@ final class Session {
     lastUsedIndex = index;
   }
 
-  long getFirstKeptSequence() {
-    return firstKeptSequence;
+  /** Returns whether {@code sequence}, which has no result, has certainly never been executed. */
+  boolean isExecutable(long sequence) {
+    return sequence >= firstKeptSequence || skipped.containsSequence(sequence);
+  }
+
+  /** Keeps the skipped sequences below {@code sequence} from being executed. */
+  void expireSkippedBefore(long sequence) {
+    skipped = skipped.removeBefore(sequence);
   }
 
   long getResultBytes() {
@@ -126,12 +136,11 @@ final class Session {
 
   /** Adds {@code result}, and drops those below {@code minSequence}, which does not exceed it. */
   void addResult(Result result, long minSequence) {
-    if (minSequence > firstKeptSequence) {
-      while (resultCount > 0 && getLong(startOffset + SEQUENCE) < minSequence) {
-        dropFirstResult();
-      }
-      firstKeptSequence = minSequence;
+    while (resultCount > 0 && getLong(startOffset + SEQUENCE) < minSequence) {
+      dropFirstResult();
     }
+    firstKeptSequence = Math.max(firstKeptSequence, minSequence);
+    skipped = skipped.removeBefore(minSequence).removeSequence(result.sequence());
     insertResult(result);
     releaseExcessCapacity();
   }
@@ -142,9 +151,13 @@ final class Session {
   }
 
   /** Drops the leading results that were executed up to {@code index}. */
-  void dropResultsThrough(long index) {
+  void dropResultsThrough(long index, boolean keepsSkipped) {
     while (resultCount > 0 && getLong(startOffset + INDEX) <= index) {
-      firstKeptSequence = getLong(startOffset + SEQUENCE) + 1;
+      long sequence = getLong(startOffset + SEQUENCE);
+      if (keepsSkipped) {
+        skipped = skipped.addRange(firstKeptSequence, sequence);
+      }
+      firstKeptSequence = Math.max(firstKeptSequence, sequence + 1);
       dropFirstResult();
     }
     releaseExcessCapacity();
@@ -155,7 +168,11 @@ final class Session {
     output.writeLong(randomBits);
     output.writeLong(lastUsedIndex);
     output.writeLong(firstKeptSequence);
-    output.writeInt(resultCount);
+    // Earlier releases wrote no skipped sequences, which a negative count announces.
+    output.writeInt(skipped.isEmpty() ? resultCount : ~resultCount);
+    if (!skipped.isEmpty()) {
+      skipped.writeTo(output);
+    }
     output.write(records, startOffset, getUsedBytes());
   }
 
@@ -164,7 +181,11 @@ final class Session {
     Session session = new Session(new ClientId(input.readLong(), input.readLong()), 0);
     session.lastUsedIndex = input.readLong();
     session.firstKeptSequence = input.readLong();
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+    int count = input.readInt();
+    if (count < 0) {
+      session.skipped = SequenceSet.readFrom(input);
+    }
+    for (int remaining = count < 0 ? ~count : count; remaining > 0; remaining--) {
       session.insertResult(
           new Result(
               input.readLong(),

@@ -38,6 +38,9 @@ public final class SessionTable {
   /** The memory of a session besides its results. It is part of the replicated eviction rule. */
   private static final int SESSION_OVERHEAD_BYTES = 256;
 
+  /** Before it, dropping a result also expired the earlier sequences that had not arrived. */
+  private static final int FIRST_PROTOCOL_WITH_SKIPPED_SEQUENCES = 4;
+
   /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
   public record Execution(AppliedEntry.Disposition disposition, long index, byte[] result) {}
 
@@ -52,6 +55,7 @@ public final class SessionTable {
   private int maxSessionCount;
   private long maxResultBytes;
   private long oldResultEntryCount;
+  private boolean keepsSkippedSequences = true;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedSum;
@@ -76,6 +80,13 @@ public final class SessionTable {
     maxResultBytes = Math.min(budgetBytes / 2, limits.maxSessionBytes());
     oldResultEntryCount =
         computeOldResultEntryCount(Math.max(limits.maxSessionBytes(), 3 * maxResultBytes));
+  }
+
+  /**
+   * Selects the rules of {@code protocol}, under which the following entries were first applied.
+   */
+  public void enableProtocol(int protocol) {
+    keepsSkippedSequences = protocol >= FIRST_PROTOCOL_WITH_SKIPPED_SEQUENCES;
   }
 
   public long getModelledBytes() {
@@ -205,12 +216,14 @@ public final class SessionTable {
   /** Returns null if the sequence is new, and so may be executed. */
   private static @Nullable Execution findEarlierExecution(
       Session session, long index, long sequence, long commandHash) {
-    if (sequence < session.getFirstKeptSequence()) {
-      return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
-    }
     Session.Result earlier = session.findResult(sequence);
     if (earlier == null) {
-      return null;
+      if (session.isExecutable(sequence)) {
+        return null;
+      }
+      // A caller may replace its id once its last sequence has expired, so none may run later.
+      session.expireSkippedBefore(sequence);
+      return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
     }
     return earlier.commandHash() == commandHash
         ? new Execution(AppliedEntry.Disposition.DUPLICATE, earlier.index(), earlier.bytes())
@@ -257,7 +270,7 @@ public final class SessionTable {
     if (session != null && session.getFirstResultIndex() <= index) {
       Session trimmed = slots.getWritableSession(slot);
       resultBytes -= trimmed.getResultBytes();
-      trimmed.dropResultsThrough(index);
+      trimmed.dropResultsThrough(index, keepsSkippedSequences);
       resultBytes += trimmed.getResultBytes();
     }
   }

@@ -10,4 +10,12 @@ public interface OutcomeListener {
    * @param sequence the sequence of a {@link Request.Write}, and otherwise 0
    */
   void handleOutcome(long requestId, long sequence, Outcome outcome);
+
+  /**
+   * Returns whether the callers have cancelled their requests, or passed their deadline. The
+   * replica may then give them an unknown outcome without executing them. Any thread may call this.
+   */
+  default boolean isAbandoned() {
+    return false;
+  }
 }

@@ -49,7 +49,11 @@ public final class PendingResults {
 
   /** Delivers {@code outcome} for every position that has none, and returns what it delivered. */
   public ResultBatch completeRemaining(Outcome outcome) {
-    BitSet positions = copyUnansweredPositions();
+    return completePositions(copyUnansweredPositions(), outcome);
+  }
+
+  /** As {@link #completeRemaining}, but only for {@code positions}. */
+  public ResultBatch completePositions(BitSet positions, Outcome outcome) {
     ResultBatch results = new ResultBatch(positions.cardinality());
     positions.stream().forEach(position -> results.addOutcome(position, outcome));
     deliverResults(results);

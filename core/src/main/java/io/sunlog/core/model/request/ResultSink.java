@@ -1,5 +1,6 @@
 package io.sunlog.core.model.request;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,11 @@ public interface ResultSink {
 
   /** Returns whether further queries must be refused unexecuted. Any thread may call this. */
   boolean isFull();
+
+  /** Returns the positions whose callers no longer wait. Any thread may call this. */
+  default BitSet findAbandonedPositions() {
+    return new BitSet();
+  }
 
   /**
    * Returns a function that queues a task on the thread that consumes the outcomes, or null. A busy

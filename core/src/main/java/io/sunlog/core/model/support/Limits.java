@@ -42,7 +42,7 @@ public record Limits(
   private static final int DEFAULT_BUSY_EXECUTION_PERCENT = 30;
 
   /** The log at the design rate: 200,000 writes a second of up to 83 bytes. A sale's have 62. */
-  private static final int DESIGN_LOG_BYTES_PER_SECOND = 16 << 20;
+  public static final int DESIGN_LOG_BYTES_PER_SECOND = 16 << 20;
 
   /** Four of the longest round trips, and longer than a fast election. */
   private static final int BACKLOG_SECONDS = 1;

@@ -403,6 +403,25 @@ public final class PeerTable {
         .orElse(0);
   }
 
+  /**
+   * Returns the round trip from {@code leader} to its nearest {@code quorumSize - 1} healthy peers.
+   */
+  public long computeQuorumRoundTripNanos(int leader, int quorumSize) {
+    Message.Heartbeat heartbeat = leader == context.getSelf() ? null : getLastHeartbeat(leader);
+    int[] roundTripMicros =
+        heartbeat == null ? getAllRoundTripsMicros() : heartbeat.roundTripMicros();
+    int quorumMicros =
+        IntStream.range(0, peers.length)
+            .filter(peer -> peer != leader && (peer == context.getSelf() || isHealthy(peer)))
+            .map(peer -> roundTripMicros[peer])
+            .filter(micros -> micros != Observation.UNREACHABLE)
+            .sorted()
+            .limit(Math.max(0, quorumSize - 1))
+            .max()
+            .orElse(0);
+    return 1000L * quorumMicros;
+  }
+
   /** An insertion sort, as at most one peer is out of order. */
   private void sortByDistance() {
     for (int sorted = 1; sorted < peersByDistance.length; sorted++) {

@@ -60,6 +60,51 @@ class SessionTableTest {
   }
 
   @Test
+  void skippedSequenceRunsOnceAfterLaterResultsWereDroppedAndARestore() throws IOException {
+    dropResultOfThirdSequence();
+    table =
+        SessionTable.restoreSnapshot(
+            new DataInputStream(new ByteArrayInputStream(writeSnapshot(table))), LIMITS);
+
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+    assertThat(applyCommand(FIRST, 3)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    applyCommand(SECOND, 1, 0, new byte[2000]);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  @Test
+  void skippedSequenceDoesNotRunAfterALaterOneHasExpired() {
+    dropResultOfThirdSequence();
+
+    assertThat(applyCommand(FIRST, 3)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  @Test
+  void skippedSequenceDoesNotRunAfterItsCallerHasFencedIt() {
+    dropResultOfThirdSequence();
+
+    applyCommand(FIRST, 4, 2, new byte[1]);
+
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+  }
+
+  @Test
+  void skippedSequenceExpiresInALogOfAnEarlierProtocol() {
+    table.enableProtocol(3);
+    dropResultOfThirdSequence();
+
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  private void dropResultOfThirdSequence() {
+    applyCommand(FIRST, 3, 0, new byte[2000]);
+  }
+
+  @Test
   void aRetryGetsTheFirstResultAndIndex() {
     SessionTable.Execution first = applyCommand(FIRST, 1, 0, new byte[] {7});
     SessionTable.Execution retry = applyCommand(FIRST, 1, 0, new byte[] {7});

@@ -7,22 +7,22 @@ import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.Timeouts;
 import org.junit.jupiter.api.Test;
 
-class CreditControllerTest {
+class OverloadDetectorTest {
   private final ChannelFixture fixture = new ChannelFixture();
-  private final CreditController controller =
-      new CreditController(fixture.context, fixture.intake.credits);
+  private final OverloadDetector detector =
+      new OverloadDetector(fixture.context, fixture.replica.local(), fixture.intake);
 
   /** 5,000 requests a second arrive, while the late answers still show a demand of 100. */
   @Test
   void growingQueueIsAnOverloadOnlyOnceARequestHasWaitedOneSecond() {
     for (int ageMillis = 100; ageMillis <= 1000; ageMillis += 100) {
       sampleInterval(ageMillis);
-      assertThat(controller.isOverloaded()).as("overloaded after %d ms", ageMillis).isFalse();
+      assertThat(detector.isOverloaded()).as("overloaded after %d ms", ageMillis).isFalse();
     }
 
     sampleInterval(1100);
 
-    assertThat(controller.isOverloaded()).isTrue();
+    assertThat(detector.isOverloaded()).isTrue();
   }
 
   private void sampleInterval(int oldestAgeMillis) {
@@ -32,7 +32,7 @@ class CreditControllerTest {
     fixture.channel.flushBatches();
     long ageNanos = oldestAgeMillis * Timeouts.MILLISECOND;
     fixture.context.advanceClocks(new ClockReading(ageNanos, ageNanos));
-    controller.recordAnswers(/* writes= */ false, 10, ageNanos);
-    controller.sampleLoad(0, ageNanos, 0, /* leaderReachable= */ true);
+    detector.recordAnswers(/* writes= */ false, AdmissionGate.computeWork(10, 10), ageNanos);
+    detector.sampleLoad(ageNanos, /* leaderReachable= */ true);
   }
 }

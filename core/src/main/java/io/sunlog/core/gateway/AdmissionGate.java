@@ -1,0 +1,150 @@
+package io.sunlog.core.gateway;
+
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
+
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.CommandKinds;
+import io.sunlog.core.model.support.Limits;
+
+/**
+ * Charges a gateway's pending requests against its memory bounds, and against the limit that its
+ * {@link OverloadDetector} sets. It is thread-safe. A channel tests it for each request but adds
+ * only whole batches, so each channel can exceed a limit by the batches that it has open.
+ *
+ * <p>A flow is the writes of one kind from one client. The first of a flow in each second may use a
+ * small reserve beyond the limits, so that other flows cannot starve it.
+ */
+final class AdmissionGate {
+  /** The work of a request, in addition to one unit for each byte. */
+  private static final int REQUEST_WORK = 64;
+
+  /** A pending request retains about a tenth of this, beside its command or query. */
+  private static final int HEAP_BYTES_PER_REQUEST = 1024;
+
+  /** The reserve of one scan interval. */
+  private static final int RESERVE_WORK = 4096;
+
+  private static final int SCANS_PER_PERIOD = 10;
+  private static final int FLOW_SLOT_COUNT = 1 << 16;
+
+  /** For each hash of a flow, the period of its last admission. A lost update is harmless. */
+  private final byte[] flowPeriods = new byte[FLOW_SLOT_COUNT];
+
+  private final int maxCount;
+  private final long maxBytes;
+  private volatile long maxWork = Long.MAX_VALUE;
+  private volatile long reserveWork;
+  private volatile int scanCount = SCANS_PER_PERIOD;
+  private volatile int pendingCount;
+  private volatile long pendingBytes;
+  private long pendingWriteWork;
+
+  AdmissionGate(Limits limits) {
+    maxCount =
+        limits.heapBytes() == Limits.UNKNOWN_HEAP
+            ? limits.maxPendingRequests()
+            : Math.clamp(
+                limits.heapBytes() / HEAP_BYTES_PER_REQUEST, 1, limits.maxPendingRequests());
+    maxBytes = limits.getMaxPendingBytes();
+  }
+
+  static long computeWork(long requestCount, long sizeBytes) {
+    return REQUEST_WORK * requestCount + sizeBytes;
+  }
+
+  /** Returns whether a request may join {@code openCount} requests that are not charged yet. */
+  boolean hasRoom(int openCount, long openBytes) {
+    int count = pendingCount + openCount;
+    long sizeBytes = pendingBytes + openBytes;
+    return count < maxCount && sizeBytes < maxBytes && computeWork(count, sizeBytes) < maxWork;
+  }
+
+  boolean hasReserve() {
+    return reserveWork > REQUEST_WORK;
+  }
+
+  /** As {@link #hasRoom}, for a write of the client with {@code randomBits}. */
+  boolean admitWrite(long randomBits, byte[] command, int openCount, long openBytes) {
+    int slot = computeFlowSlot(randomBits, command);
+    if (!hasRoom(openCount, openBytes)) {
+      return claimReserve(slot, computeWork(1, command.length));
+    }
+    flowPeriods[slot] = getPeriod();
+    return true;
+  }
+
+  /**
+   * Returns whether the peer's {@code commands} fit, or one of them may use the reserve for all.
+   */
+  boolean admitProxiedWrites(CommandBatch commands) {
+    long work = computeWork(commands.getCommandCount(), commands.getSizeBytes());
+    boolean admitted = hasRoom(0, 0);
+    for (CommandCursor cursor = commands.openCursor(); !admitted && cursor.moveToNext(); ) {
+      admitted = claimReserve(computeFlowSlot(cursor.getRandomBits(), cursor.copyCommand()), work);
+    }
+    return admitted;
+  }
+
+  void chargeBatch(PendingBatch batch) {
+    addCharge(batch, 1);
+  }
+
+  synchronized void releaseBatch(PendingBatch batch) {
+    addCharge(batch, -1);
+    checkInvariant(
+        pendingCount >= 0,
+        "pendingCount is %d after the release of batch %d",
+        pendingCount,
+        batch.id);
+  }
+
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  long getPendingWork() {
+    return computeWork(pendingCount, pendingBytes);
+  }
+
+  /** Returns the writes' share of the pending work. */
+  synchronized double getWriteShare() {
+    return (double) pendingWriteWork / Math.max(1, getPendingWork());
+  }
+
+  void setMaxWork(long newMaxWork) {
+    maxWork = newMaxWork;
+  }
+
+  /** Starts a scan interval, which has a reserve if it is {@code available}. */
+  synchronized void renewReserve(boolean available) {
+    scanCount++;
+    reserveWork = available ? RESERVE_WORK : 0;
+  }
+
+  private synchronized void addCharge(PendingBatch batch, int sign) {
+    pendingCount += sign * batch.getRequestCount();
+    pendingBytes += sign * batch.getSizeBytes();
+    if (batch instanceof PendingCommandBatch) {
+      pendingWriteWork += sign * computeWork(batch.getRequestCount(), batch.getSizeBytes());
+    }
+  }
+
+  private synchronized boolean claimReserve(int slot, long work) {
+    if (work > reserveWork || flowPeriods[slot] == getPeriod()) {
+      return false;
+    }
+    reserveWork -= work;
+    flowPeriods[slot] = getPeriod();
+    return true;
+  }
+
+  private byte getPeriod() {
+    return (byte) (scanCount / SCANS_PER_PERIOD);
+  }
+
+  private static int computeFlowSlot(long randomBits, byte[] command) {
+    return Math.floorMod(
+        randomBits * (CommandKinds.COUNT + 1) + CommandKinds.computeKind(command), FLOW_SLOT_COUNT);
+  }
+}
