@@ -32,6 +32,11 @@ All were linearizable without an unknown outcome, and void as latency measuremen
 |---|---|---|---|
 | The changes above | 0.65 / 0.43 / 0.41 | 1.05 / 0.94 / 0.88 | 0.60 / 0.53 / 0.47 |
 | And only shared stalls lengthen the timeout | 0.71 / 0.33 / 0.48 | 0.83 / 0.66 / 0.70 | 0.65 / 0.56 / 0.49 |
+| bec04cd0, at a load average of 105 | 1.11 / 0.58 / 0.50 | 1.08 / 0.69 / 0.73 | 0.68 / 0.95 / 0.49 |
+| 30b2e9ac, just after it | 0.90 / 0.51 / 0.44 | 1.96 / 1.39 / 1.26 | 0.98 / 0.96 / 0.92 |
+
+The last pair does not show that a kill is no worse. bec04cd0 also pads the log after each election. Its 0.95 s was not traced; that election was won after about 0.3 s.
+`follow-the-sun.yaml` at `--time-scale 0.3` and the same rate, beside two busy loops on those cores, had no election after the first in its 3 minutes.
 
 ## Wrong guesses
 
