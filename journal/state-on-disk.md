@@ -43,6 +43,30 @@ but a command could then miss at any lookup, and the misses could not be predict
 | No peer has that version | Stop, and rebuild at the next start, but only if an entry waits and a peer is ahead | Always: damage that all replicas share would discard every snapshot |
 | Budget | The old modelled size against a quarter of the volume; the heap limits one event plus the indexes | A second size model. Stored bytes are 0.43 of the modelled ones in the generator's state, and at most about as many |
 
+## On real processes
+Three replicas in one region, with heaps of 2 GiB, shared three cores with the generator, at a load average of 50 to 110 on 32 cores.
+`docs/inventory-cost.md` has the restarts, cold reads, backup, restore and recovery. The main job ran once on each state, not three times, at 10,000 operations a second for 30 s.
+Both runs were linearizable, and void as latency measurements.
+
+| | 120,000 seats | 240 million, with 100 requests a second on old events |
+|---|---|---|
+| Settled write p50; p99, ms | 4.6; 13.3 | 9.1; 69 |
+| Worst second's p99, ms | 27 | 598 |
+| CPU s per million operations | 194.5 | 220.5, or 13% more |
+| CPU s, with the setup and warm-up | 73 | 100 |
+
+| Target | Result |
+|---|---|
+| Write p99 within 2 ms, CPU time within 10% | Missed. Without a round trip, the commit is faster than the load, so a write to a large old event stalls execution |
+| An old order in 10 ms at p99 | Missed: 38 ms. A process that only loads took 3.5 to 5 ms at the median and 6 to 11 ms at p99 for 60,000 seats, once warm |
+| A restart in 4 s | Missed: about 6 s at every size. At 240 million seats the inventory takes 76 ms of it, and a million sessions 1.6 s |
+
+A large load is 4 ms of CPU time: hashing buyers, setting owners and sorting the buyer index. Nothing in its profile exceeds 6%, so the next step is not to derive them:
+an order by id needs only its page. The old events of the measurement are chosen by seat, so half of them are large.
+
+The state of 2 billion seats is 70 GB modelled, above the budget of the 252 GiB volume, although it stores 20 GB. That cluster rejected sales, and was
+measured with closings of old events and records. The model counts 8 bytes for each seat's owner, and 40 for each order, that are never stored.
+
 ## Wrong guesses
 - A start was meant to read no event. Its 64 KiB buffer read past the sessions into the first events, so damage there discarded the whole snapshot. A failed read is now repeated block by block.
 - The repair waited 500 ms after any request, also a successful one. In a simulated run the peers saved their next snapshots in that time, and the replica had to be rebuilt. Only a failed round waits now.
