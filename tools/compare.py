@@ -32,7 +32,8 @@ def get_handoff_gaps(report):
     """Yields (row, value). A report with no `handoffs` gives only an upper bound."""
     if "handoffs" in report:
         for handoff in report["handoffs"]:
-            yield "hot write gap at a handoff ms", handoff["hot_write_gap_ms"]
+            if handoff["hot_write_gap_ms"] is not None:
+                yield "hot write gap at a handoff ms", handoff["hot_write_gap_ms"]
         return
     for phase in report["phases"]:
         if phase["leader_moves"] > 0 and not report["faults"]:

@@ -83,6 +83,10 @@ class BaselineRunTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> baseline.validateSettings(Map.of("election_timeout_ms", "1s")))
         .withMessage("election_timeout_ms must be an integer from 200 to 50000, but is '1s'");
+    baseline.validateSettings(Map.of("read_only_option", "ReadOnlySafe"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> baseline.validateSettings(Map.of("read_only_option", "safe")))
+        .withMessage("read_only_option must be ReadOnlyLeaseBased or ReadOnlySafe, but is 'safe'");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> baseline.validateSettings(Map.of("controller", "false")))
         .withMessageStartingWith("unknown setting 'controller'");

@@ -12,16 +12,21 @@ import java.util.function.Function;
  *
  * @param leaderIsOnlyGateway whether only the leader reports that it is ready, so that clients send
  *     their requests to it
+ * @param leaseReads whether the leader answers reads under its lease, without a round of heartbeats
  * @param writeDelay how long the first write of a batch waits for others
  * @param readDelay how long the first read of a batch waits for others
  */
 public record BaselineSettings(
     int electionTimeoutMillis,
     boolean leaderIsOnlyGateway,
+    boolean leaseReads,
     int maxBatchSize,
     Duration writeDelay,
     Duration readDelay,
     int eventLoopCount) {
+  public static final String LEASE_READS = "ReadOnlyLeaseBased";
+  private static final String SAFE_READS = "ReadOnlySafe";
+
   /** Parses {@code values}, which override {@code defaults}; the latter names every key. */
   public static BaselineSettings parseSettings(
       Map<String, String> values, Map<String, String> defaults) {
@@ -40,9 +45,16 @@ public record BaselineSettings(
       throw new IllegalArgumentException(
           "gateway must be leader or nearest, but is '" + gateway + "'");
     }
+    String readOption = merged.getOrDefault("read_only_option", SAFE_READS);
+    if (!List.of(LEASE_READS, SAFE_READS).contains(readOption)) {
+      throw new IllegalArgumentException(
+          "read_only_option must be %s or %s, but is '%s'"
+              .formatted(LEASE_READS, SAFE_READS, readOption));
+    }
     return new BaselineSettings(
         parseInteger(lookup, "election_timeout_ms", 200, 50_000),
         gateway.equals("leader"),
+        readOption.equals(LEASE_READS),
         parseInteger(lookup, "batch_size", 1, 4096),
         Duration.ofMillis(parseInteger(lookup, "write_delay_ms", 0, 1000)),
         Duration.ofMillis(parseInteger(lookup, "read_delay_ms", 0, 1000)),

@@ -82,7 +82,7 @@ final class JraftBackend implements Backend {
     replica =
         new RaftReplica(
             configuration,
-            settings.electionTimeoutMillis(),
+            settings,
             (term, batch) -> state.applyBatch(term, batch, this::completeWrite));
     schedulePeriodically(this::updateLeader, LEADER_POLL_MILLIS);
     schedulePeriodically(this::expireHoldsAndWrites, EXPIRY_INTERVAL_MILLIS);

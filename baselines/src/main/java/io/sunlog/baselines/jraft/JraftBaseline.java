@@ -17,6 +17,7 @@ public final class JraftBaseline implements Baseline {
       Map.of(
           "election_timeout_ms", "2500",
           "gateway", "leader",
+          "read_only_option", BaselineSettings.LEASE_READS,
           "batch_size", "1024",
           "write_delay_ms", "1",
           "read_delay_ms", "0",

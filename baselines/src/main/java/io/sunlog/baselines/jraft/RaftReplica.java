@@ -20,6 +20,7 @@ import com.alipay.sofa.jraft.rpc.RpcProcessor;
 import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.RpcFactoryHelper;
+import io.sunlog.baselines.frontend.BaselineSettings;
 import io.sunlog.baselines.frontend.ReplicaConfiguration;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,7 +45,7 @@ final class RaftReplica {
   /** Starts the node. {@code applier} gets each committed entry with its term, on one thread. */
   RaftReplica(
       ReplicaConfiguration configuration,
-      int electionTimeoutMillis,
+      BaselineSettings settings,
       BiConsumer<Long, CommandBatch> applier)
       throws IOException {
     replicaId = configuration.replicaId();
@@ -57,7 +58,7 @@ final class RaftReplica {
       AddressMappingRpcFactory.registerAddress(
           member.id(), ReplicaConfiguration.resolveAddress(member.peer()));
     }
-    NodeOptions options = createOptions(electionTimeoutMillis);
+    NodeOptions options = createOptions(settings);
     options.setInitialConf(members);
     options.setLogUri(directory.resolve("log").toString());
     options.setRaftMetaUri(directory.resolve("meta").toString());
@@ -73,16 +74,17 @@ final class RaftReplica {
     forwardingClient.init(options);
   }
 
-  private static NodeOptions createOptions(int electionTimeoutMillis) {
+  private static NodeOptions createOptions(BaselineSettings settings) {
     NodeOptions options = new NodeOptions();
-    options.setElectionTimeoutMs(electionTimeoutMillis);
+    options.setElectionTimeoutMs(settings.electionTimeoutMillis());
     // The unshared timers each wake a thread every millisecond.
     options.setSharedElectionTimer(true);
     options.setSharedVoteTimer(true);
     options.setSharedStepDownTimer(true);
     RaftOptions raft = options.getRaftOptions();
     raft.setSync(true);
-    raft.setReadOnlyOptions(ReadOnlyOption.ReadOnlyLeaseBased);
+    raft.setReadOnlyOptions(
+        settings.leaseReads() ? ReadOnlyOption.ReadOnlyLeaseBased : ReadOnlyOption.ReadOnlySafe);
     raft.setOpenStatistics(false);
     raft.setApplyBatch(256);
     raft.setDisruptorBufferSize(1 << 17);

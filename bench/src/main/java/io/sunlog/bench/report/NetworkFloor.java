@@ -2,6 +2,7 @@ package io.sunlog.bench.report;
 
 import io.sunlog.bench.fault.OutageCalculator;
 import io.sunlog.bench.topology.Topology;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalDouble;
 
@@ -9,7 +10,7 @@ import java.util.OptionalDouble;
  * The write latency that a topology's round trips alone impose: from the client's region to the
  * leader, plus from the leader to its w-th nearest replica, itself included.
  */
-final class NetworkFloor {
+public final class NetworkFloor {
   private NetworkFloor() {}
 
   /** Returns the floor with the best leader and the smallest permitted replication quorum. */
@@ -28,6 +29,31 @@ final class NetworkFloor {
         : voters.stream()
             .mapToDouble(leader -> getMillis(topology, clientRegion, leader, quorum, voters))
             .min();
+  }
+
+  /** Returns the lowest floor that any one leader gives the slowest of {@code clientRegions}. */
+  static double getSharedMillis(Topology topology, List<String> clientRegions) {
+    int quorum = OutageCalculator.getToleratedFailureCount(topology.replicas().size()) + 1;
+    return getSlowestMillis(
+        topology, clientRegions, findBestLeader(topology, clientRegions, quorum), quorum);
+  }
+
+  /** Returns the leader that gives the slowest of {@code clientRegions} the lowest floor. */
+  public static String findBestLeader(
+      Topology topology, List<String> clientRegions, int replicationQuorum) {
+    return topology.getReplicaIds().stream()
+        .min(
+            Comparator.comparingDouble(
+                leader -> getSlowestMillis(topology, clientRegions, leader, replicationQuorum)))
+        .orElseThrow();
+  }
+
+  private static double getSlowestMillis(
+      Topology topology, List<String> clientRegions, String leader, int replicationQuorum) {
+    return clientRegions.stream()
+        .mapToDouble(region -> getMillis(topology, region, leader, replicationQuorum))
+        .max()
+        .orElseThrow();
   }
 
   static double getMillis(

@@ -74,6 +74,8 @@ final class PhaseReportBuilder {
     Latency all = whole.summarizeAll();
     Latency reads = whole.summarizeReads();
     Latency writes = whole.summarizeWrites();
+    List<String> saleRegions =
+        workload.getOpenSales(phase.phase()).stream().map(Workload.EventGroup::region).toList();
     return new PhaseReport(
         phase.phase().name(),
         phase.repetition(),
@@ -99,6 +101,9 @@ final class PhaseReportBuilder {
         state.leader(),
         state.replicationQuorum(),
         state.readQuorum(),
+        topology == null || saleRegions.isEmpty()
+            ? null
+            : NetworkFloor.getSharedMillis(topology, saleRegions),
         workload.getOpenSales(phase.phase()).stream()
             .map(sale -> buildSale(sale, state, topology))
             .toList(),

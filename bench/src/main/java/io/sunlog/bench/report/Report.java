@@ -55,12 +55,15 @@ public record Report(
       Map<String, String> regionMapping,
       String eventPrefix) {}
 
-  /** One planned move of the leader, with the longest write gaps around it. */
+  /**
+   * One planned move of the leader, with the longest write gaps around it. {@code hotRegion} and
+   * its gap are null unless the move is into a sale's region.
+   */
   public record HandoffReport(
       double atS,
       String leader,
-      String hotRegion,
-      double hotWriteGapMs,
+      @Nullable String hotRegion,
+      @Nullable Double hotWriteGapMs,
       Map<String, Double> writeGapMsByRegion) {}
 
   /** One injected fault. */
@@ -108,6 +111,7 @@ public record Report(
       String leader,
       int replicationQuorum,
       int readQuorum,
+      @Nullable Double sharedFloorMs,
       List<SaleReport> sales,
       Map<String, RegionReport> regions) {}
 

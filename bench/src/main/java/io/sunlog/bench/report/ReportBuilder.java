@@ -39,7 +39,7 @@ public final class ReportBuilder {
   /** A handoff is dated when its commit is seen, which is less than this after the commit. */
   private static final long HANDOFF_TIME_TOLERANCE_NANOS = Schedule.toNanos(0.5);
 
-  /** A leader can move ahead of the load, so the region that is hot this much later counts. */
+  /** A leader can move ahead of the load, so a sale that opens this much later counts. */
   private static final long HANDOFF_LEAD_NANOS = 5 * Schedule.NANOS_PER_SECOND;
 
   private static final double IN_FLIGHT_SECONDS = 0.25;
@@ -169,13 +169,30 @@ public final class ReportBuilder {
       long gapNanos = findHandoffGapNanos(region.writeGaps(), timeNanos);
       gapMillis.put(region.region(), Math.round(gapNanos / 1e5) / 10.0);
     }
-    String hotRegion = findHotRegion(timeNanos + HANDOFF_LEAD_NANOS);
+    String hotRegion = findSaleRegion(handoff.state().leader(), timeNanos);
     return new HandoffReport(
         Schedule.toSeconds(timeNanos),
         handoff.state().leader(),
         hotRegion,
-        gapMillis.getOrDefault(hotRegion, 0.0),
+        hotRegion == null ? null : gapMillis.getOrDefault(hotRegion, 0.0),
         gapMillis);
+  }
+
+  /** Returns the region of {@code leader} if its sale is open or about to open, or else null. */
+  private @Nullable String findSaleRegion(String leader, long timeNanos) {
+    if (topology == null) {
+      return null;
+    }
+    String region = topology.getRegion(leader);
+    boolean hasSale =
+        Schedule.create(workload).phases().stream()
+            .filter(
+                phase ->
+                    phase.startNanos() <= timeNanos + HANDOFF_LEAD_NANOS
+                        && phase.endNanos() > timeNanos)
+            .flatMap(phase -> workload.getOpenSales(phase.phase()).stream())
+            .anyMatch(sale -> sale.region().equals(region));
+    return hasSale ? region : null;
   }
 
   /** The wait for a run's first acknowledgement is left out if it ended before the handoff. */

@@ -170,6 +170,7 @@ public final class Summary {
                 formatPhaseName(phase),
                 sale.name(),
                 formatNumber(sale.floorMs()),
+                formatNumber(phase.sharedFloorMs()),
                 formatPercentiles(home.settledSaleWrites()),
                 formatNumber(
                     home.settledSaleWrites().count() == 0
@@ -185,6 +186,7 @@ public final class Summary {
             "phase",
             "sale",
             "floor ms",
+            "shared floor",
             "settled p50/p99",
             "settled p99.9",
             "whole p50/p99",
@@ -195,14 +197,14 @@ public final class Summary {
 
   static Table createHandoffTable(Report report) {
     return new Table(
-        List.of("handoff to", "at s", "hot region", "its write gap ms"),
+        List.of("handoff to", "at s", "sale in", "its write gap ms"),
         report.handoffs().stream()
             .map(
                 handoff ->
                     List.of(
                         handoff.leader(),
                         formatNumber(handoff.atS()),
-                        handoff.hotRegion(),
+                        Objects.requireNonNullElse(handoff.hotRegion(), ABSENT),
                         formatNumber(handoff.hotWriteGapMs())))
             .toList());
   }

@@ -56,7 +56,7 @@ public final class Benchmark {
     this.leaderPlan =
         baseline == null || leaderSetting == null
             ? null
-            : new LeaderPlan(leaderSetting, workload, regions);
+            : new LeaderPlan(leaderSetting, workload, regions, topology);
     if (topology != null) {
       for (Fault fault : workload.faults()) {
         TargetResolver.validateTargets(topology, fault.targets());

@@ -114,8 +114,8 @@ class ReportTest {
   void reportsWriteGapOfHotRegionAroundHandoff() throws IOException {
     timeline.recordEntries(
         List.of(
-            createEntry(2).setHandoff(HandoffEntry.newBuilder().setTarget("seoul-1")).build(),
-            createEntry(3).setNoOp(NoOpEntry.newBuilder().setLeader("seoul-1")).build()),
+            createEntry(2).setHandoff(HandoffEntry.newBuilder().setTarget("tokyo-1")).build(),
+            createEntry(3).setNoOp(NoOpEntry.newBuilder().setLeader("tokyo-1")).build()),
         toNanos(21));
     for (double[] gap : new double[][] {{20.5, 20.75}, {40, 41}}) {
       regions.getFirst().writeGaps().recordSend(toNanos(gap[0]));
@@ -126,6 +126,34 @@ class ReportTest {
 
     assertThat(handoff.hotRegion()).isEqualTo("tokyo");
     assertThat(handoff.hotWriteGapMs()).isEqualTo(250);
+  }
+
+  @Test
+  void chargesNoSaleForMoveElsewhereBeforeItOpens() throws IOException {
+    timeline.recordEntries(
+        List.of(
+            createEntry(2).setHandoff(HandoffEntry.newBuilder().setTarget("london-1")).build(),
+            createEntry(3).setNoOp(NoOpEntry.newBuilder().setLeader("london-1")).build()),
+        toNanos(18));
+
+    Report report = buildReport(0.1);
+
+    assertThat(report.handoffs().getFirst().hotRegion()).isNull();
+    assertThat(report.handoffs().getFirst().hotWriteGapMs()).isNull();
+    assertThat(Summary.createHandoffTable(report).rows())
+        .containsExactly(List.of("london-1", "18.0", "-", "-"));
+  }
+
+  @Test
+  void sharedFloorIsThatOfTheSlowestSaleUnderTheBestLeader() throws IOException {
+    assertThat(buildReport(0.1).phases())
+        .map(PhaseReport::sharedFloorMs)
+        .containsExactly(null, 33.0, 21.0, 77.0);
+    Topology topology = Topology.load(Path.of("../topologies/paired.yaml"));
+    List<String> saleRegions = List.of("tokyo", "frankfurt");
+    assertThat(NetworkFloor.getSharedMillis(topology, saleRegions)).isEqualTo(148 + 76);
+    assertThat(NetworkFloor.findBestLeader(topology, List.of("frankfurt"), 5))
+        .startsWith("frankfurt");
   }
 
   @Test
