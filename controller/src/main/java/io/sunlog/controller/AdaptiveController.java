@@ -4,12 +4,14 @@ import io.sunlog.controller.Explanation.Decision;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.PendingSale;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ public final class AdaptiveController implements Controller {
   private static final double MANUAL_MOVE_SECONDS = 60;
   private static final double ANNOUNCEMENT_LEAD_SECONDS = SALE_LEAD_MILLIS / 1e3;
 
-  /** One interval between plans, and the new leader's first commit. */
+  /** One interval between plans, and one for a late plan and the handoff's fsyncs. */
   private static final double MIN_ANNOUNCEMENT_LEAD_SECONDS = 0.25;
 
   /** A pause of the leader counts as at most this much evidence. */
@@ -31,6 +33,7 @@ public final class AdaptiveController implements Controller {
   private final Regions regions;
   private final GrantPlanner grants;
   private DemandEstimator estimator;
+  private SaleTracker sales;
   private List<LeaseShareMeter> leaseShareMeters;
   private FailureTracker failures;
   private RegionOutages outages;
@@ -101,6 +104,7 @@ public final class AdaptiveController implements Controller {
             elapsed,
             overload.isOverloaded(),
             failover.computeUnreachableRate(observation));
+    sales.updateSales(observation, demand, failover.getDeposedLeader(), evidenceSeconds);
     history.advanceTime(
         Math.max(0, observation.nowNanos() - historyNanos) / 1e9, demand.measuredLatencyMs());
     historyNanos = observation.nowNanos();
@@ -115,13 +119,11 @@ public final class AdaptiveController implements Controller {
             demand,
             grants.listClasses(demand),
             Constraints.findHolders(observation, failures));
-    CandidatePlan present = costs.evaluatePlan(leader, observation.quorums().replicationQuorum());
-    estimator.calibrateConflicts(costs.predictPendingWrites(present), elapsed);
     saleRegion =
         announcements.findDueRegion(
             observation.nowNanos(),
-            costs.getWeights(),
-            region -> computeLeadSeconds(region, present, costs.getWeights(), latencies));
+            region -> costs.getWeights().isDominant(region) || sales.hasSale(region),
+            region -> computeLeadSeconds(region, observation, costs.getWeights(), latencies));
     int saleReplicas = saleRegion == Regions.NO_REGION ? 0 : regions.getReplicas(saleRegion);
     Constraints constraints =
         Constraints.deriveConstraints(
@@ -133,8 +135,13 @@ public final class AdaptiveController implements Controller {
                 failures.getAvoidedReplicas(FailureTracker.PINNED_RECOVERY_SECONDS), failures),
             isManualLeader(leader),
             saleReplicas);
-    var search = new PlanSearch(costs, regions, constraints, leader);
-    var evaluation = new Evaluation(observation, demand, costs, present, search.getBest());
+    var scorer =
+        new PlanScorer(
+            costs, latencies, regions, observation, demand, sales.getSales(), constraints);
+    CandidatePlan present = scorer.evaluatePlan(leader, observation.quorums().replicationQuorum());
+    estimator.calibrateConflicts(costs.predictPendingWrites(present), elapsed);
+    var search = new PlanSearch(scorer, regions, constraints, leader);
+    var evaluation = new Evaluation(observation, demand, costs, scorer, present, search.getBest());
     latest = evaluation;
 
     if (transition != null) {
@@ -172,6 +179,7 @@ public final class AdaptiveController implements Controller {
 
   @Override
   public void recordScopeDemand(int gateway, ScopeDemand demand, long nowNanos) {
+    sales.recordDemand(gateway, demand, nowNanos);
     grants.recordDemand(gateway, demand, nowNanos);
   }
 
@@ -212,6 +220,7 @@ public final class AdaptiveController implements Controller {
     return new ControllerState(
             latest == null ? failover.getFormerLeader() : latest.observation().leader(),
             estimator.exportState(),
+            sales.exportState(),
             failures.exportState(),
             outages.exportState(),
             overload.exportState(),
@@ -258,6 +267,7 @@ public final class AdaptiveController implements Controller {
     announcements = new Announcements(state.sales(), nowNanos - stateAgeNanos);
     saleRegion = Regions.NO_REGION;
     estimator = new DemandEstimator(state.demand(), Math.max(0, stateAgeNanos) / 1e9);
+    sales = new SaleTracker(membership.getReplicaCount(), regions, state.openSales(), nowNanos);
     leaseShareMeters =
         Stream.generate(LeaseShareMeter::new).limit(membership.getReplicaCount()).toList();
     failures = new FailureTracker(state.failures());
@@ -275,15 +285,26 @@ public final class AdaptiveController implements Controller {
     grants.startLeadership();
   }
 
-  /** A move for an announcement starts as late as it can while another region's sale is running. */
+  /**
+   * While another sale is running, a move for an announcement leaves just the time to settle: the
+   * handoff's way to the new leader, and that leader's first round trip to every follower.
+   */
   private double computeLeadSeconds(
-      int region, CandidatePlan present, DemandWeights weights, LatencyModel latencies) {
-    if (!weights.hasDominantRegion()
-        || present.replicationQuorum() > membership.getMinReplicationQuorum()) {
+      int region, Observation observation, DemandWeights weights, LatencyModel latencies) {
+    if (!(weights.hasDominantRegion()
+            || sales.getSales().stream().anyMatch(sale -> sale.region() != region))
+        || observation.quorums().replicationQuorum() > membership.getMinReplicationQuorum()) {
       return ANNOUNCEMENT_LEAD_SECONDS;
     }
     int target = Integer.numberOfTrailingZeros(regions.getReplicas(region));
-    return MIN_ANNOUNCEMENT_LEAD_SECONDS + latencies.getRoundTrip(present.leader(), target) / 2000;
+    double longestMs =
+        IntStream.range(0, membership.getReplicaCount())
+            .mapToDouble(peer -> latencies.getRoundTrip(target, peer))
+            .filter(roundTripMs -> roundTripMs < LatencyModel.UNREACHABLE_MS)
+            .max()
+            .orElse(0);
+    double settlingMs = latencies.getRoundTrip(observation.leader(), target) / 2 + longestMs;
+    return Math.min(ANNOUNCEMENT_LEAD_SECONDS, MIN_ANNOUNCEMENT_LEAD_SECONDS + settlingMs / 1000);
   }
 
   private @Nullable Transition followDemand(
@@ -298,29 +319,44 @@ public final class AdaptiveController implements Controller {
     int region = regions.getRegionOf(best.leader());
     boolean newDemand = history.isNewDemand(evaluation.demand().describeRegions(regions));
     int presentRegion = regions.getRegionOf(present.leader());
-    boolean betweenBursts =
+    boolean demandMayReturn =
         region != presentRegion
-            && estimator.isAwaitingSecondBurst(regions.getReplicas(presentRegion));
-    long arrivalCount = betweenBursts ? 0 : evaluation.demand().arrivalCount();
+            && (estimator.isAwaitingSecondBurst(regions.getReplicas(presentRegion))
+                || sales.hasDisruptedLoneSale(presentRegion));
+    boolean undecided =
+        evaluation.observation().policy().objective() == Objective.SLOWEST_SALE
+            && sales.hasUndecidedSale();
+    // In an oscillation, the overlap at every swap would add up to a move.
+    boolean ignored = demandMayReturn || (undecided && timers.hasOscillation());
+    long arrivalCount = ignored ? 0 : evaluation.demand().arrivalCount();
     timers.advanceTimers(present, search, arrivalCount, newDemand, elapsedSeconds);
     String reason =
-        timers.findDueReason(present, best, region, failover.allowsImmediateMove(best.leader()));
+        timers.findDueReason(
+            present,
+            best,
+            region,
+            failover.allowsImmediateMove(best.leader()),
+            arrivalCount > 0 && sales.hasOpeningSale());
     if (reason == null
+        || undecided
         || best.hasSamePlan(present)
         || !evaluation.costs().getWeights().hasDemand()) {
       return null;
     }
-    timers.recordChange(presentRegion, region, present.costMs() - best.costMs());
+    timers.recordChange(presentRegion, region, present.costMs() - best.costMs(), reason);
     recordDecision(evaluation, best, reason);
     return Transition.planSteps(evaluation.costs(), present, best);
   }
 
   /**
-   * Returns the best plan in a dominant region other than the leader's, or null. No other gain is
-   * credible under overload, and the leader's distance may be its cause.
+   * Returns the best plan in the region of a lone sale or of a dominant demand, unless the leader
+   * is there. No other gain is credible under overload, and the leader's distance may be its cause.
    */
   private @Nullable CandidatePlan findMoveToSale(Evaluation evaluation, PlanSearch search) {
-    int region = evaluation.costs().getWeights().getDominantRegion();
+    int region =
+        sales.getSales().size() == 1
+            ? sales.getSales().getFirst().region()
+            : evaluation.costs().getWeights().getDominantRegion();
     return region == Regions.NO_REGION
             || region == regions.getRegionOf(evaluation.present().leader())
         ? null
@@ -339,7 +375,7 @@ public final class AdaptiveController implements Controller {
             keepsQuorum ? quorum : constraints.minQuorum(),
             keepsQuorum ? quorum : constraints.maxQuorum());
     CandidatePlan target =
-        new PlanSearch(evaluation.costs(), regions, narrowed, present.leader()).getBest();
+        new PlanSearch(evaluation.scorer(), regions, narrowed, present.leader()).getBest();
     TuningPolicy policy = evaluation.observation().policy();
     boolean pinned =
         keepsLeader

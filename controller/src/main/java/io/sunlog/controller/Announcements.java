@@ -5,6 +5,7 @@ import io.sunlog.core.tuning.PendingSale;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -89,13 +90,14 @@ final class Announcements {
 
   /**
    * Returns the region that should lead now, or none. A sale is confirmed, and needs its
-   * announcement no longer, once it is open and its region is dominant.
+   * announcement no longer, once it is open and its demand is measured.
    *
+   * @param hasDemand whether a region has the measured demand of a sale
    * @param getLeadSeconds how long before its opening the move to a region must start
    */
-  int findDueRegion(long nowNanos, DemandWeights weights, IntToDoubleFunction getLeadSeconds) {
+  int findDueRegion(long nowNanos, IntPredicate hasDemand, IntToDoubleFunction getLeadSeconds) {
     advanceTime(nowNanos);
-    sales.removeIf(sale -> sale.remainingSeconds() <= 0 && weights.isDominant(sale.region()));
+    sales.removeIf(sale -> sale.remainingSeconds() <= 0 && hasDemand.test(sale.region()));
     if (sales.isEmpty()) {
       return Regions.NO_REGION;
     }

@@ -3,7 +3,8 @@ package io.sunlog.controller;
 /**
  * A leader and a replication quorum, with the cost model's predictions.
  *
- * @param costMs the weighted mean latency, with a penalty for a dominant region's slower writes
+ * @param costMs the weighted mean latency, with penalties for the slower writes of a dominant
+ *     region and of the slowest sale
  * @param meanLatencyMs the weighted mean latency
  * @param worstWriteMs the highest write latency at a gateway with demand
  * @param dominantWriteMs the write latency of a region with two thirds of the demand, or 0
@@ -17,6 +18,11 @@ record CandidatePlan(
     double dominantWriteMs) {
   private static final double MIN_GAIN_SHARE = 0.03;
   private static final double MIN_GAIN_MS = 2.5;
+
+  CandidatePlan addCost(double extraMs) {
+    return new CandidatePlan(
+        leader, replicationQuorum, costMs + extraMs, meanLatencyMs, worstWriteMs, dominantWriteMs);
+  }
 
   boolean isSignificantlyCheaperThan(CandidatePlan other) {
     return measureGain(other, MIN_GAIN_SHARE, MIN_GAIN_MS) >= 1;

@@ -22,7 +22,7 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
       int avoidedPinnedLeaders,
       boolean manual,
       int saleReplicas) {
-    int healthy = findReplicas(observation, ReplicaObservation::healthy);
+    int healthy = findHealthyReplicas(observation);
     int healthyCount = ReplicaSets.countMembers(healthy);
     int eligible =
         healthy
@@ -58,6 +58,10 @@ record Constraints(int leaders, int minQuorum, int maxQuorum) {
     return findReplicas(observation, ReplicaObservation::healthy)
         & ~observation.slowReplicas()
         & ~failures.getAvoidedReplicas(FailureTracker.RECOVERY_SECONDS);
+  }
+
+  static int findHealthyReplicas(Observation observation) {
+    return findReplicas(observation, ReplicaObservation::healthy);
   }
 
   boolean permitsLeader(int leader) {

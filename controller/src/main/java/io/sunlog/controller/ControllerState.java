@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record ControllerState(
     int leader,
     DemandEstimator.State demand,
+    SaleTracker.State openSales,
     List<FailureTracker.History> failures,
     List<RegionOutages.History> outages,
     OverloadTracker.State overload,
@@ -25,7 +26,7 @@ record ControllerState(
     int quorumReaders,
     List<Announcements.Sale> sales,
     List<Decision> decisions) {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int MAX_ENCODED_BYTES = 64 * 1024;
 
   ControllerState {
@@ -41,6 +42,7 @@ record ControllerState(
     return new ControllerState(
         Membership.NO_REPLICA,
         DemandEstimator.createInitialState(replicaCount),
+        SaleTracker.createInitialState(regionCount),
         FailureTracker.createInitialState(replicaCount),
         RegionOutages.createInitialState(regionCount),
         OverloadTracker.createInitialState(replicaCount),
@@ -64,6 +66,7 @@ record ControllerState(
     boolean compatible =
         state.demand.gateways().size() == replicaCount
             && state.demand.bursts().size() == replicaCount
+            && state.openSales.isCompatibleWith(replicaCount, regionCount)
             && state.failures.size() == replicaCount
             && state.outages.size() == regionCount
             && state.leader >= Membership.NO_REPLICA
@@ -81,6 +84,7 @@ record ControllerState(
     return new ControllerState(
         leader,
         demand.discardRates(),
+        openSales,
         failures,
         outages,
         overload,
@@ -103,6 +107,7 @@ record ControllerState(
     return new ControllerState(
             leader,
             demand,
+            openSales,
             failures,
             outages,
             overload,

@@ -42,6 +42,10 @@ final class DecisionTimers {
   /** One arrival advances a timer by at most this much, so that idle time is no evidence. */
   static final double MAX_SECONDS_PER_ARRIVAL = 0.1;
 
+  /** If a plan for an opening soon loses its gain, openings get the usual delay for this long. */
+  private static final double FALSE_OPENING_SECONDS = 600;
+
+  private static final String OPENING = "opening sale";
   private static final String LARGE_GAIN = "large gain";
   private static final String MODERATE_GAIN = "moderate gain";
   private static final String SMALL_GAIN = "lasting small gain";
@@ -68,13 +72,22 @@ final class DecisionTimers {
    *
    * @param planSeconds the time since the present plan became the best
    * @param planGainMs the gain for which it was chosen
+   * @param openingPlan whether it was chosen early, for an opening sale
+   * @param falseOpeningSeconds the time for which no further plan is chosen early
    */
-  record State(List<Timers> regions, double planSeconds, double planGainMs) {}
+  record State(
+      List<Timers> regions,
+      double planSeconds,
+      double planGainMs,
+      boolean openingPlan,
+      double falseOpeningSeconds) {}
 
   private final DecisionRule rule;
   private final List<Timers> timers;
   private double planSeconds;
   private double planGainMs;
+  private boolean openingPlan;
+  private double falseOpeningSeconds;
   private boolean newDemand;
 
   DecisionTimers(DecisionRule rule, State state) {
@@ -82,22 +95,27 @@ final class DecisionTimers {
     timers = new ArrayList<>(state.regions());
     planSeconds = state.planSeconds();
     planGainMs = state.planGainMs();
+    openingPlan = state.openingPlan();
+    falseOpeningSeconds = state.falseOpeningSeconds();
   }
 
   static State createInitialState(int regionCount) {
     return new State(
         Collections.nCopies(regionCount, Timers.createStopped(0)),
         MIN_USEFUL_SECONDS + MAX_DELAY_SECONDS,
-        Double.MAX_VALUE);
+        Double.MAX_VALUE,
+        false,
+        0);
   }
 
   /** Returns whether {@code reason} is a result of {@link #findDueReason}. */
   static boolean isGainReason(String reason) {
-    return reason.equals(LARGE_GAIN) || reason.equals(MODERATE_GAIN) || reason.equals(SMALL_GAIN);
+    return List.of(OPENING, LARGE_GAIN, MODERATE_GAIN, SMALL_GAIN).contains(reason);
   }
 
   State exportState() {
-    return new State(List.copyOf(timers), planSeconds, planGainMs);
+    return new State(
+        List.copyOf(timers), planSeconds, planGainMs, openingPlan, falseOpeningSeconds);
   }
 
   void advanceTimers(
@@ -108,6 +126,12 @@ final class DecisionTimers {
       double elapsed) {
     newDemand = isNewDemand;
     planSeconds += elapsed;
+    falseOpeningSeconds = Math.max(0, falseOpeningSeconds - elapsed);
+    if (openingPlan
+        && planSeconds < MIN_USEFUL_SECONDS
+        && rule.computeSpeed(present, search.getBest(), newDemand, false) >= 1) {
+      falseOpeningSeconds = FALSE_OPENING_SECONDS;
+    }
     double increase = Math.min(elapsed, arrivalCount * MAX_SECONDS_PER_ARRIVAL);
     for (int region = 0; region < timers.size(); region++) {
       CandidatePlan candidate = search.getBestInRegion(region);
@@ -122,9 +146,13 @@ final class DecisionTimers {
     }
   }
 
-  /** Returns why {@code best}, which leads from {@code region}, is due, or null if it is not. */
+  /**
+   * Returns why {@code best}, which leads from {@code region}, is due, or null if it is not.
+   *
+   * @param opening whether a lone sale has just opened, and is credible
+   */
   @Nullable String findDueReason(
-      CandidatePlan present, CandidatePlan best, int region, boolean failover) {
+      CandidatePlan present, CandidatePlan best, int region, boolean failover, boolean opening) {
     Timers state = timers.get(region);
     double speed = computeSpeed(state, present, best);
     if (failover && speed >= 1 && state.evidenceSeconds() >= FAILOVER_DELAY_SECONDS) {
@@ -132,6 +160,9 @@ final class DecisionTimers {
     }
     if (speed > 0 && state.evidenceSeconds() >= computeDelay(state)) {
       return speed >= 1 ? LARGE_GAIN : MODERATE_GAIN;
+    }
+    if (opening && speed >= 1 && falseOpeningSeconds == 0 && !isOscillating(state)) {
+      return OPENING;
     }
     if (hasSmallGain(present, best) && state.smallGainSeconds() >= SMALL_GAIN_DELAY_SECONDS) {
       return SMALL_GAIN;
@@ -158,7 +189,7 @@ final class DecisionTimers {
    * Lengthens the delay of a return to {@code source} if its plan was the best only briefly, or
    * gained much less than leaving it does.
    */
-  void recordChange(int source, int target, double gainMs) {
+  void recordChange(int source, int target, double gainMs, String reason) {
     double delaySeconds = timers.get(target).evidenceSeconds();
     double relativeGain = Math.min(1, 2 * planGainMs / Math.max(1, gainMs));
     double score =
@@ -166,8 +197,13 @@ final class DecisionTimers {
             ? 0
             : Math.min(MAX_REVERSAL_SCORE, timers.get(source).reversalScore() + 1);
     timers.set(source, Timers.createStopped(score));
+    openingPlan = reason.equals(OPENING);
     planSeconds = delaySeconds;
     planGainMs = gainMs;
+  }
+
+  boolean hasOscillation() {
+    return timers.stream().anyMatch(DecisionTimers::isOscillating);
   }
 
   void resetTimers() {

@@ -7,5 +7,6 @@ record Evaluation(
     Observation observation,
     Demand demand,
     CostModel costs,
+    PlanScorer scorer,
     CandidatePlan present,
     CandidatePlan best) {}

@@ -36,12 +36,14 @@ record Explainer(
     ReadStrategy strategy = policy.pinnedReadStrategy();
     return new Explanation(
         policy.controllerEnabled(),
+        policy.objective().name().toLowerCase(Locale.ROOT),
         new Pins(
             getReplicaIds(policy.pinnedLeaders()),
             pinnedQuorum == TuningPolicy.UNPINNED ? null : Integer.valueOf(pinnedQuorum),
             strategy == null ? null : strategy.name().toLowerCase(Locale.ROOT)),
         demand.closedLoop(),
         demand.describeRegions(regions),
+        latest == null ? List.of() : latest.scorer().describeSales(latest.present(), latest.best()),
         latest == null ? null : latest.costs().describePlan(latest.present(), quorumReaders),
         latest == null ? null : latest.costs().describePlan(latest.best(), quorumReaders),
         latest == null ? List.of() : observeRegions(latest.observation().grants()),

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The reasons for the controller's present plan.
  *
+ * @param objective the value of the setting {@code objective}
  * @param closedLoop whether {@code demand} is corrected for clients that wait for each answer
  * @param present the plan in force, or null before the leader's first observation
  * @param best the cheapest permitted plan, or null before the leader's first observation
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Explanation(
     boolean controllerEnabled,
+    String objective,
     Pins pins,
     boolean closedLoop,
     List<RegionDemand> demand,
+    List<OpenSale> openSales,
     @Nullable PlanEstimate present,
     @Nullable PlanEstimate best,
     List<RegionObservation> observed,
@@ -27,7 +30,7 @@ public record Explanation(
     List<String> avoidedReplicas,
     List<AnnouncedSale> announcedSales,
     List<Decision> decisions) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The operator's pins. An empty list or null pins nothing. */
   public record Pins(
@@ -35,6 +38,20 @@ public record Explanation(
 
   /** An announced sale. {@code opensInSeconds} is negative once it has opened. */
   public record AnnouncedSale(String region, double opensInSeconds) {}
+
+  /**
+   * A sale that the demand shows.
+   *
+   * @param region its home
+   * @param writeMs the predicted latency of the writes from its home, under the present plan
+   * @param bestPlanWriteMs the same under the best plan
+   */
+  public record OpenSale(
+      String region,
+      int eventCount,
+      double writesPerSecond,
+      double writeMs,
+      double bestPlanWriteMs) {}
 
   /** The estimated offered load of one region. */
   public record RegionDemand(String region, double readsPerSecond, double writesPerSecond) {}
@@ -59,8 +76,8 @@ public record Explanation(
    * A plan and its predictions.
    *
    * @param meanLatencyMs the mean over all operations, a write weighing 4 reads
-   * @param costMs the minimised value: that mean with a penalty for a dominant region's slower
-   *     writes
+   * @param costMs the minimised value: that mean with penalties for the slower writes of a dominant
+   *     region and of the slowest sale
    */
   public record PlanEstimate(
       String leader,
@@ -106,6 +123,7 @@ public record Explanation(
   public String toText() {
     var text = new StringBuilder();
     text.append("Controller: ").append(controllerEnabled ? "running\n" : "paused\n");
+    text.append("Objective: ").append(objective).append('\n');
     text.append("Pins: leader ")
         .append(pins.leaders().isEmpty() ? "auto" : String.join(" or ", pins.leaders()))
         .append(", replication quorum ")
@@ -124,12 +142,30 @@ public record Explanation(
     }
     text.append(closedLoop ? "\nDemand (closed-loop clients):\n" : "\nDemand:\n");
     appendDemand(text, "  ", demand);
+    appendSales(text);
     appendPlan(text, "Present", present);
     appendObservations(text);
     appendPlan(text, "Best", best);
     text.append(decisions.isEmpty() ? "\nDecisions: none\n" : "\nDecisions, newest first:\n");
     decisions.reversed().forEach(decision -> appendDecision(text, decision));
     return text.toString();
+  }
+
+  private void appendSales(StringBuilder text) {
+    text.append(openSales.isEmpty() ? "\nOpen sales: none\n" : "\nOpen sales:\n");
+    for (OpenSale sale : openSales) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "  %-14s %8.0f writes/s on %d hot event%s; predicted write %.1f ms, best plan %.1f"
+                  + " ms\n",
+              sale.region(),
+              sale.writesPerSecond(),
+              sale.eventCount(),
+              sale.eventCount() == 1 ? "" : "s",
+              sale.writeMs(),
+              sale.bestPlanWriteMs()));
+    }
   }
 
   private void appendObservations(StringBuilder text) {

@@ -14,7 +14,7 @@ final class PlanSearch {
   private final @Nullable CandidatePlan[] bestByRegion;
   private final CandidatePlan best;
 
-  PlanSearch(CostModel costs, Regions regions, Constraints constraints, int presentLeader) {
+  PlanSearch(PlanScorer scorer, Regions regions, Constraints constraints, int presentLeader) {
     this.presentLeader = presentLeader;
     bestByRegion = new CandidatePlan[regions.getCount()];
     CandidatePlan cheapest = null;
@@ -22,7 +22,7 @@ final class PlanSearch {
       int leader = Integer.numberOfTrailingZeros(leaders);
       int region = regions.getRegionOf(leader);
       for (int quorum = constraints.minQuorum(); quorum <= constraints.maxQuorum(); quorum++) {
-        CandidatePlan candidate = costs.evaluatePlan(leader, quorum);
+        CandidatePlan candidate = scorer.evaluatePlan(leader, quorum);
         bestByRegion[region] = chooseCheaper(bestByRegion[region], candidate);
         cheapest = chooseCheaper(cheapest, candidate);
       }

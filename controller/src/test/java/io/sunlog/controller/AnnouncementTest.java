@@ -27,9 +27,9 @@ final class AnnouncementTest {
     for (Phase sale : SALES.subList(1, SALES.size())) {
       assertThat(simulation.getLeaderRegion()).isEqualTo(sale.name());
       scopes.openSales(sale.name());
-      assertThat(simulation.runPhase(sale.withDuration(19.6)).changes()).isEmpty();
+      assertThat(simulation.runPhase(sale.withDuration(19.4)).changes()).isEmpty();
       assertThat(scopes.hasEverGrantedSale(sale.name())).isFalse();
-      simulation.runPhase(sale.withDuration(0.4));
+      simulation.runPhase(sale.withDuration(0.6));
     }
     assertThat(simulation.explainPlan().announcedSales()).isEmpty();
   }

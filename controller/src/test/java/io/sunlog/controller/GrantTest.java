@@ -3,6 +3,7 @@ package io.sunlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,8 @@ final class GrantTest {
   @ParameterizedTest
   @ValueSource(strings = {"tokyo-2", "seoul-1", "frankfurt-1", "london-1", "virginia-1"})
   void leadsFromTheLargerOfTwoSalesAndGrantsTheOther(String firstLeader) {
+    simulation.policy =
+        simulation.policy.withValue(TuningPolicy.Setting.OBJECTIVE, Objective.MEAN.getCode());
     simulation.electLeader(firstLeader);
     scopes.openSales("tokyo", "frankfurt");
     Phase both = Phase.loadWorkload("two-sales").getFirst();

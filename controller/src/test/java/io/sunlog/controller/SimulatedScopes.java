@@ -22,11 +22,14 @@ import java.util.stream.IntStream;
 final class SimulatedScopes {
   private static final int SALE_EVENT_COUNT = 24;
 
+  /** The share of the requests of a region without a sale that go to the open sales. */
+  double otherSaleShare = 0.3;
+
   private final Membership membership;
   private final Regions regions;
   private final SplittableRandom random;
   private final double[] catalogDistribution;
-  private final double[] saleDistribution = createZipfDistribution(SALE_EVENT_COUNT);
+  private double[] saleDistribution = createZipfDistribution(SALE_EVENT_COUNT);
   private final Map<Long, Integer> holders = new HashMap<>();
   private final List<OpenGrant> grants = new ArrayList<>();
   private final Set<Long> everGranted = new HashSet<>();
@@ -39,6 +42,11 @@ final class SimulatedScopes {
     this.random = random;
     regions = new Regions(membership);
     catalogDistribution = createZipfDistribution(catalogSize);
+  }
+
+  /** Concentrates each sale on its first {@code eventCount} events. */
+  void limitSales(int eventCount) {
+    saleDistribution = createZipfDistribution(eventCount);
   }
 
   void openSales(String... regionNames) {
@@ -128,7 +136,7 @@ final class SimulatedScopes {
 
   private long drawScope(int region) {
     boolean hot = saleRegions.contains(region);
-    if (!saleRegions.isEmpty() && random.nextDouble() < (hot ? 0.9 : 0.3)) {
+    if (!saleRegions.isEmpty() && random.nextDouble() < (hot ? 0.9 : otherSaleShare)) {
       int seller = hot ? region : saleRegions.get(random.nextInt(saleRegions.size()));
       return getScope(seller, true, drawRank(saleDistribution));
     }

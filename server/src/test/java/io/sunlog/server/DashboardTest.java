@@ -89,12 +89,13 @@ class DashboardTest extends BrowserFixture {
     cluster.startCluster();
     browser.get(cluster.getUrl(0));
 
-    cluster.sendPost(0, "/v1/admin/policy", "{'excluded_leaders':'region-2'}");
+    cluster.sendPost(0, "/v1/admin/policy", "{'excluded_leaders':'region-2','objective':'mean'}");
     cluster.sendPost(0, "/v1/admin/announce", "{'region':'region-2','delay_ms':600000}");
 
     waitUntil(
         () -> {
           assertThat(readText("#changes"))
+              .contains("Objective: the mean latency")
               .containsPattern("Excluded from leading: \\w+-2")
               .containsPattern("sale in region-2 opens in \\d+ min. .* no effect .*exclu");
           assertThat(readText("#versions")).contains("(protocol ").doesNotContain("replica-");
@@ -111,6 +112,23 @@ class DashboardTest extends BrowserFixture {
         .isEqualTo(
             "Version v2 (protocol 2, inventory 2) on a and c. Version v1 (protocol 2, inventory 1)"
                 + " on b. The log has enabled protocol 2, inventory 1.");
+    assertThat(
+            browser.executeAsyncScript(
+                """
+                const explanation = {open_sales: [{region: 'east', write_ms: 149}], decisions: []};
+                const model = {
+                  status: {policy: {}, elections: [], announcements: []},
+                  controller: {explanation, age_seconds: 0},
+                  getRegionColor: () => 'red',
+                };
+                Promise.all([import('/assets/changes.js'), import('/assets/dom.js')]).then(([changes, dom]) => {
+                  const panel = document.createElement('div');
+                  dom.updateChildren(panel, changes.renderChanges(model));
+                  arguments[0](panel.textContent);
+                });
+                """))
+        .asString()
+        .containsPattern("A sale is open in east. Its writes are predicted to take 149.ms");
   }
 
   @Test

@@ -58,6 +58,7 @@ public record PolicyChange(SetPolicyRequest request) {
       case PINNED_REPLICATION_QUORUM -> request.setReplicationQuorum(parseQuorum(key, value));
       case MIN_REPLICATION_QUORUM -> request.setMinReplicationQuorum(parseQuorum(key, value));
       case PINNED_READ_STRATEGY -> request.setReadStrategy(value);
+      case OBJECTIVE -> request.setObjective(value);
       case LEASES_ENABLED, REGIONAL_LEASES_ENABLED ->
           throw new IllegalStateException(key + " is not a cluster-wide setting");
     }

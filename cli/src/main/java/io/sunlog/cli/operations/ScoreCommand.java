@@ -2,6 +2,7 @@ package io.sunlog.cli.operations;
 
 import io.sunlog.cli.remote.JsonOutput;
 import io.sunlog.controller.DecisionRule;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.simulator.testbed.TestBed;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,12 @@ final class ScoreCommand implements Runnable {
       description = "One of ${COMPLETION-CANDIDATES} (default: GRADED).")
   private DecisionRule rule = DecisionRule.GRADED;
 
+  @Option(
+      names = "--objective",
+      paramLabel = "NAME",
+      description = "One of ${COMPLETION-CANDIDATES} (default: SLOWEST_SALE).")
+  private Objective objective = Objective.SLOWEST_SALE;
+
   @Option(names = "--seed", paramLabel = "N", description = "The first seed (default: 1).")
   private long firstSeed = 1;
 
@@ -40,7 +47,7 @@ final class ScoreCommand implements Runnable {
           spec.commandLine(),
           "--count must be 1 to " + MAX_SCENARIO_COUNT + ", but is " + scenarioCount);
     }
-    TestBed.Summary summary = TestBed.scoreRule(rule, firstSeed, scenarioCount);
+    TestBed.Summary summary = TestBed.scoreRule(rule, objective, firstSeed, scenarioCount);
     json.printResult(spec.commandLine().getOut(), summary, summary.toText().stripTrailing());
   }
 }

@@ -198,6 +198,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (!policy.getPinnedReadStrategy().isEmpty()) {
       parts.add("read strategy pinned to " + policy.getPinnedReadStrategy());
     }
+    if (policy.getObjective().equals("mean")) {
+      parts.add("minimises the mean latency");
+    }
     return String.join(", ", parts);
   }
 }

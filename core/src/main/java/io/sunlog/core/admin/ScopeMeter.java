@@ -38,13 +38,15 @@ public final class ScopeMeter {
   public synchronized void recordReads(QueryBatch queries) {
     if (policy.allowsStrategy(ReadStrategy.REGIONAL)) {
       for (int slot = 0; slot < queries.getScopeCount(); slot++) {
-        addCount(readCounts, queries.getScope(slot), queries.getQueryCount(slot));
+        if (queries.getScope(slot) != StateMachine.GLOBAL_SCOPE) {
+          addCount(readCounts, queries.getScope(slot), queries.getQueryCount(slot));
+        }
       }
     }
   }
 
   public synchronized void recordWrites(CommandBatch commands) {
-    if (policy.allowsStrategy(ReadStrategy.REGIONAL)) {
+    if (policy.controllerEnabled()) {
       for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
         addCount(writeCounts, cursor.getScope(), 1);
       }
@@ -52,9 +54,6 @@ public final class ScopeMeter {
   }
 
   private void addCount(IntArrayList counts, long scope, int count) {
-    if (scope == StateMachine.GLOBAL_SCOPE) {
-      return;
-    }
     int slot = (int) slotsByScope.get(scope);
     if (slot == NO_SLOT) {
       slot = scopes.size();

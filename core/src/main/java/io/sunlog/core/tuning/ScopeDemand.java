@@ -5,7 +5,7 @@ import io.sunlog.core.model.support.Wire;
 
 /**
  * The requests that arrived at one gateway since its last report. The arrays are parallel, and omit
- * the global scope.
+ * the reads of the global scope.
  */
 public record ScopeDemand(
     @Wire.Size(max = ScopeDemand.MAX_SCOPE_COUNT) @Wire.Fixed long[] scopes,

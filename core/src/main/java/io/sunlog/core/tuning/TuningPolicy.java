@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param regionalLeasesEnabled whether the controller may grant scopes to holders
  * @param minReplicationQuorum the lowest {@code w}, or {@link #UNPINNED} for that of the membership
  * @param excludedLeaders the set of replicas that should not lead; never blocks a failover
+ * @param objective what the controller minimises
  */
 public record TuningPolicy(
     boolean controllerEnabled,
@@ -27,7 +28,8 @@ public record TuningPolicy(
     LeaseMode leaseMode,
     boolean regionalLeasesEnabled,
     int minReplicationQuorum,
-    int excludedLeaders) {
+    int excludedLeaders,
+    Objective objective) {
   /** The value of a setting that pins nothing. */
   public static final int UNPINNED = 0;
 
@@ -58,7 +60,8 @@ public record TuningPolicy(
         leasesEnabled ? LeaseMode.WITH_CLOCK_TOKEN : LeaseMode.NEVER,
         regionalLeasesEnabled,
         UNPINNED,
-        ReplicaSets.EMPTY);
+        ReplicaSets.EMPTY,
+        Objective.SLOWEST_SALE);
   }
 
   /** Returns whether any read may use a lease. */
@@ -81,7 +84,9 @@ public record TuningPolicy(
     REGIONAL_LEASES_ENABLED(6, "regional_leases"),
     MIN_REPLICATION_QUORUM(7, "min_replication_quorum"),
     /** A set of replicas. */
-    EXCLUDED_LEADERS(8, "excluded_leaders");
+    EXCLUDED_LEADERS(8, "excluded_leaders"),
+    /** A result of {@link Objective#getCode}. */
+    OBJECTIVE(9, "objective");
 
     /** The settings that are {@link #isClusterWide}. */
     public static final List<Setting> CLUSTER_WIDE =
@@ -175,6 +180,7 @@ public record TuningPolicy(
       case CONTROLLER_ENABLED -> controllerEnabled ? 1 : 0;
       case PINNED_LEADERS -> pinnedLeaders;
       case EXCLUDED_LEADERS -> excludedLeaders;
+      case OBJECTIVE -> objective.getCode();
       case MIN_REPLICATION_QUORUM -> minReplicationQuorum;
       case PINNED_REPLICATION_QUORUM -> pinnedReplicationQuorum;
       case PINNED_READ_STRATEGY -> encodeReadStrategy(pinnedReadStrategy);
@@ -192,7 +198,8 @@ public record TuningPolicy(
         setting == Setting.LEASES_ENABLED ? LeaseMode.fromCode(value) : leaseMode,
         setting == Setting.REGIONAL_LEASES_ENABLED ? value != 0 : regionalLeasesEnabled,
         setting == Setting.MIN_REPLICATION_QUORUM ? value : minReplicationQuorum,
-        setting == Setting.EXCLUDED_LEADERS ? value : excludedLeaders);
+        setting == Setting.EXCLUDED_LEADERS ? value : excludedLeaders,
+        setting == Setting.OBJECTIVE ? Objective.fromCode(value) : objective);
   }
 
   public TuningPolicy withValues(Map<Setting, Integer> values) {

@@ -8,6 +8,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.LeaseMode;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
@@ -78,10 +79,13 @@ public final class PolicyTranslator {
     if (request.hasReadStrategy()) {
       texts.put(Setting.PINNED_READ_STRATEGY, request.getReadStrategy());
     }
+    if (request.hasObjective()) {
+      texts.put(Setting.OBJECTIVE, request.getObjective());
+    }
     if (texts.isEmpty()) {
       throw new IllegalArgumentException(
           "at least one of paused, leader, excluded_leaders, replication_quorum,"
-              + " min_replication_quorum and read_strategy is required");
+              + " min_replication_quorum, read_strategy and objective is required");
     }
     Map<Setting, Integer> values = new LinkedHashMap<>();
     texts.forEach((setting, text) -> values.put(setting, parseValue(setting, text)));
@@ -140,6 +144,7 @@ public final class PolicyTranslator {
         .setPinnedReplicationQuorum(policy.pinnedReplicationQuorum())
         .setMinReplicationQuorum(policy.minReplicationQuorum())
         .setPinnedReadStrategy(formatPin(policy, Setting.PINNED_READ_STRATEGY))
+        .setObjective(Responses.formatName(policy.objective()))
         .build();
   }
 
@@ -186,6 +191,10 @@ public final class PolicyTranslator {
           IntStream.rangeClosed(
                   membership.getMinReplicationQuorum(), membership.getMaxReplicationQuorum())
               .forEach(quorum -> values.put(String.valueOf(quorum), quorum));
+      case OBJECTIVE ->
+          Stream.of(Objective.values())
+              .forEach(
+                  objective -> values.put(Responses.formatName(objective), objective.getCode()));
       case PINNED_READ_STRATEGY ->
           Stream.of(ReadStrategy.LEADER, ReadStrategy.LEASE, ReadStrategy.QUORUM)
               .forEach(

@@ -23,6 +23,7 @@ export function renderChanges(model) {
   return [
     renderControllerState(model),
     model.status.announcements.map((sale) => renderAnnouncement(model, sale)),
+    (explanation?.open_sales ?? []).map((sale) => renderOpenSale(model, sale)),
     createNode(
       'ol',
       { tabindex: 0 },
@@ -42,6 +43,7 @@ function renderControllerState({ status: { policy }, controller }) {
     { class: 'muted', id: 'waiting' },
     policy.paused && createNode('b', { class: 'caution' }, 'Paused. '),
     pins.length > 0 && createNode('b', {}, `Pinned: ${formatList(pins)}. `),
+    policy.objective === 'mean' && createNode('b', {}, 'Objective: the mean latency. '),
     policy.excluded_leaders &&
       createNode(
         'b',
@@ -95,6 +97,16 @@ function renderAnnouncement(model, sale) {
     seconds > 0 ? ` opens in ${formatDuration(seconds)}.` : ' has opened.',
     sale.conflict &&
       createNode('span', { class: 'caution' }, ` The announcement has ${sale.conflict}.`),
+  );
+}
+
+function renderOpenSale(model, sale) {
+  return createNode(
+    'p',
+    { class: 'open-sale' },
+    'A sale is open in ',
+    renderName(sale.region, model.getRegionColor(sale.region)),
+    `. Its writes are predicted to take ${formatMillis(sale.write_ms)}.`,
   );
 }
 

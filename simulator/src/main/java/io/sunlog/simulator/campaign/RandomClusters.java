@@ -137,7 +137,9 @@ final class RandomClusters {
       return policy; // Most pins rule out regional reads.
     }
     for (TuningPolicy.Setting setting : TuningPolicy.Setting.values()) {
-      if (choices.drawBoolean(setting == TuningPolicy.Setting.PINNED_READ_STRATEGY ? 0.4 : 0.15)) {
+      if (affectsProtocol(setting)
+          && choices.drawBoolean(
+              setting == TuningPolicy.Setting.PINNED_READ_STRATEGY ? 0.4 : 0.15)) {
         policy = policy.withValue(setting, drawSettingValue(choices, membership, setting));
       }
     }
@@ -147,6 +149,11 @@ final class RandomClusters {
     return policy.pinnedReadStrategy() == ReadStrategy.LEASE
         ? policy.withValue(TuningPolicy.Setting.LEASES_ENABLED, 1)
         : policy;
+  }
+
+  /** The objective only selects among plans, all of which {@link RandomController} draws. */
+  static boolean affectsProtocol(TuningPolicy.Setting setting) {
+    return setting != TuningPolicy.Setting.OBJECTIVE;
   }
 
   static int drawSettingValue(
@@ -166,7 +173,7 @@ final class RandomClusters {
               choices.drawBoolean(0.6)
                   ? ReadStrategy.QUORUM
                   : choices.drawBoolean(0.5) ? ReadStrategy.LEADER : ReadStrategy.LEASE);
-      case LEASES_ENABLED, REGIONAL_LEASES_ENABLED -> choices.drawIndex(2);
+      case LEASES_ENABLED, REGIONAL_LEASES_ENABLED, OBJECTIVE -> choices.drawIndex(2);
     };
   }
 }

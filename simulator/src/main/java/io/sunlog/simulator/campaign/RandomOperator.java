@@ -23,7 +23,11 @@ final class RandomOperator {
   void sendRequests(int gateway) {
     int kind = choices.drawIndex(7);
     int saleReplica = drawReplica();
-    TuningPolicy.Setting setting = choices.drawElement(TuningPolicy.Setting.CLUSTER_WIDE);
+    TuningPolicy.Setting setting =
+        choices.drawElement(
+            TuningPolicy.Setting.CLUSTER_WIDE.stream()
+                .filter(RandomClusters::affectsProtocol)
+                .toList());
     sendRequest(gateway, drawRequest(kind, setting, saleReplica));
     for (int remaining = choices.drawIndex(3); remaining > 0; remaining--) {
       scheduler.scheduleAction(

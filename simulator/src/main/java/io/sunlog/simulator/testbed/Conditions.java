@@ -20,6 +20,9 @@ final class Conditions {
   /** The rate of a closed-loop client that the conflict models assume. */
   private static final double CLOSED_LOOP_CLIENT_RATE = 20;
 
+  /** The middle of the range in which the controller begins to count an event as hot. */
+  private static final double HOT_SHARE = 0.015;
+
   final boolean[] running;
   final double[] syncMs;
   final double[][] roundTripMs;
@@ -110,6 +113,40 @@ final class Conditions {
     return readShare * readMs + WRITE_WEIGHT * (1 - readShare) * writeMs;
   }
 
+  /** Returns the set of regions with an open sale, given the set {@code previousSales}. */
+  int findOpenSales(int previousSales) {
+    double writeRate = Scenario.SCOPES_PER_GROUP * Arrays.stream(scopeWriteRates).sum();
+    double totalRate = writeRate * Math.max(1, 0.1 / Math.max(1e-9, 1 - readShare));
+    double[] saleRates = new double[scenario.getRegionCount()];
+    for (int group = 0; group < scopeWriteRates.length; group++) {
+      if (scopeWriteRates[group] >= HOT_SHARE * totalRate) {
+        saleRates[findHome(group)] += Scenario.SCOPES_PER_GROUP * scopeWriteRates[group];
+      }
+    }
+    if (Arrays.stream(saleRates).allMatch(rate -> rate < (previousSales == 0 ? 300 : 150))) {
+      return 0;
+    }
+    return IntStream.range(0, saleRates.length)
+        .filter(
+            region ->
+                saleRates[region] > ((previousSales & (1 << region)) == 0 ? 0.1 : 0.05) * totalRate)
+        .map(region -> 1 << region)
+        .sum();
+  }
+
+  /** Returns the highest mean write latency of any region in the set {@code sales}, or 0. */
+  double getSlowestSaleMs(int sales, int leader, int quorum) {
+    double[] meanMs = new double[scenario.getRegionCount()];
+    for (int gateway = 0; gateway < running.length; gateway++) {
+      int region = scenario.regionByReplica()[gateway];
+      if (running[gateway] && (sales & (1 << region)) != 0) {
+        meanMs[region] +=
+            getWriteMs(gateway, Membership.NO_REPLICA, leader, quorum) / countRunning(region);
+      }
+    }
+    return Arrays.stream(meanMs).max().orElseThrow();
+  }
+
   double getCommitMs(int leader, int quorum) {
     return acknowledgementMs[leader][quorum - 1];
   }
@@ -152,6 +189,17 @@ final class Conditions {
 
   private boolean isHolder(int holder) {
     return holder != Membership.NO_REPLICA && running[holder];
+  }
+
+  private int findHome(int group) {
+    double[] rates = new double[scenario.getRegionCount()];
+    int home = 0;
+    for (int gateway = 0; gateway < running.length; gateway++) {
+      int region = scenario.regionByReplica()[gateway];
+      rates[region] += demand[gateway] * groupShares[gateway][group];
+      home = rates[region] > rates[home] ? region : home;
+    }
+    return home;
   }
 
   private int countRunning(int region) {

@@ -7,6 +7,7 @@ import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.GatewayLoad;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Observation.ReplicaObservation;
 import io.sunlog.core.tuning.Plan;
@@ -29,6 +30,7 @@ final class ModelCluster {
 
   private final Scenario scenario;
   private final Membership membership;
+  private final TuningPolicy policy;
   private final SplittableRandom random;
   private final Controller[] controllers;
   private final ModelGateway[] gateways;
@@ -49,7 +51,10 @@ final class ModelCluster {
   private double leaderWaitMs;
   private int quorumCommitStep;
 
-  ModelCluster(Scenario scenario, DecisionRule rule, long seed) {
+  ModelCluster(Scenario scenario, DecisionRule rule, Objective objective, long seed) {
+    policy =
+        TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
+            TuningPolicy.Setting.OBJECTIVE, objective.getCode());
     this.scenario = scenario;
     membership = scenario.membership();
     random = new SplittableRandom(~seed);
@@ -205,13 +210,7 @@ final class ModelCluster {
               reportedLoads[source]));
     }
     return new Observation(
-        readClock(),
-        leader,
-        quorums,
-        TuningPolicy.AUTOMATIC_WITH_LEASES,
-        replicas,
-        /* slowReplicas= */ 0,
-        grants.listGrants());
+        readClock(), leader, quorums, policy, replicas, /* slowReplicas= */ 0, grants.listGrants());
   }
 
   private void followPlan(Plan plan, Conditions conditions) {

@@ -19,12 +19,24 @@ final class PlanCosts {
     costs = new double[count][count + 1][scenario.getGroupCount()][count + 1];
   }
 
-  PlanCosts addStep(Conditions conditions) {
+  /**
+   * Unless the set {@code overlappingSales} is empty, every operation is charged the write latency
+   * of the slowest of them.
+   */
+  PlanCosts addStep(Conditions conditions, int overlappingSales) {
     for (int leader = 0; leader < costs.length; leader++) {
       for (int quorum = membership.getMinReplicationQuorum();
           quorum <= membership.getMaxReplicationQuorum();
           quorum++) {
-        addPlan(conditions, leader, quorum);
+        if (overlappingSales == 0) {
+          addPlan(conditions, leader, quorum);
+        } else {
+          double cost =
+              conditions.getTotalWeight()
+                  * conditions.getSlowestSaleMs(overlappingSales, leader, quorum);
+          double[] byHolder = costs[leader][quorum][0];
+          Arrays.setAll(byHolder, holder -> byHolder[holder] + cost);
+        }
       }
     }
     return this;

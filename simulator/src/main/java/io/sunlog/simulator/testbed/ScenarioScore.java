@@ -1,6 +1,7 @@
 package io.sunlog.simulator.testbed;
 
 import io.sunlog.controller.DecisionRule;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.simulator.testbed.Scenario.Fault;
 import io.sunlog.simulator.testbed.Scenario.Kind;
 import io.sunlog.simulator.testbed.Scenario.Phase;
@@ -9,7 +10,8 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The controller's weighted mean latency in one scenario, beside two offline optima.
+ * The controller's weighted mean latency in one scenario, beside two offline optima. Under {@link
+ * Objective#SLOWEST_SALE}, the slowest sale's write latency replaces the mean while sales overlap.
  *
  * @param offlineOptimumMs with the best plan in every step, and changes that cost nothing
  * @param fixedMs with the best single leader, quorum and set of grants for the whole scenario
@@ -39,8 +41,8 @@ record ScenarioScore(
     }
   }
 
-  static ScenarioScore scoreScenario(long seed, DecisionRule rule) {
-    return new Run(ScenarioGenerator.generateScenario(seed), rule, seed).runPhases();
+  static ScenarioScore scoreScenario(long seed, DecisionRule rule, Objective objective) {
+    return new Run(ScenarioGenerator.generateScenario(seed), rule, objective, seed).runPhases();
   }
 
   double getOptimumRatio() {
@@ -71,11 +73,13 @@ record ScenarioScore(
 
   private static final class Run {
     private final Scenario scenario;
+    private final Objective objective;
     private final long seed;
     private final ModelCluster cluster;
     private final PlanCosts fixedCosts;
     private final List<Shift> shifts = new ArrayList<>();
     private int step;
+    private int openSales;
     private double weight;
     private double cost;
     private double offlineOptimumCost;
@@ -83,10 +87,11 @@ record ScenarioScore(
     /** The excess ratio that the present phase's shift must fall to, or 0 if it has none left. */
     private double followedRatio;
 
-    Run(Scenario scenario, DecisionRule rule, long seed) {
+    Run(Scenario scenario, DecisionRule rule, Objective objective, long seed) {
+      this.objective = objective;
       this.scenario = scenario;
       this.seed = seed;
-      cluster = new ModelCluster(scenario, rule, seed);
+      cluster = new ModelCluster(scenario, rule, objective, seed);
       fixedCosts = new PlanCosts(scenario);
     }
 
@@ -124,7 +129,11 @@ record ScenarioScore(
     }
 
     private void runSteps(Conditions conditions, int endStep, int rampEndStep) {
-      PlanCosts costs = new PlanCosts(scenario).addStep(conditions);
+      if (step >= rampEndStep) {
+        openSales = conditions.findOpenSales(openSales);
+      }
+      int overlappingSales = findOverlappingSales(conditions);
+      PlanCosts costs = new PlanCosts(scenario).addStep(conditions, overlappingSales);
       double lowestCost = costs.findLowestCost();
       int scoredStepCount = 0;
       for (; step < endStep; step++) {
@@ -135,7 +144,7 @@ record ScenarioScore(
         }
         double stepCost = cluster.runStep(conditions);
         if (step >= Scenario.WARM_UP_STEPS) {
-          cost += stepCost;
+          cost += overlappingSales == 0 ? stepCost : getPlanCost(costs);
           scoredStepCount++;
         }
       }
@@ -146,13 +155,20 @@ record ScenarioScore(
 
     private double findFollowedRatio(Phase phase) {
       var conditions = new Conditions(scenario, phase, phase, 1, listFaults());
-      PlanCosts costs = new PlanCosts(scenario).addStep(conditions);
+      PlanCosts costs =
+          new PlanCosts(scenario).addStep(conditions, findOverlappingSales(conditions));
       double lowestCost = costs.findLowestCost();
       double ratio = getPlanCost(costs) / lowestCost;
       double excessMs = (ratio - 1) * lowestCost / conditions.getTotalWeight();
       return ratio >= MIN_SHIFT_RATIO && excessMs >= MIN_SHIFT_MS
           ? 1 + FOLLOWED_EXCESS_SHARE * (ratio - 1)
           : 0;
+    }
+
+    /** Returns the set of open sales if the objective is the slowest of several, or else 0. */
+    private int findOverlappingSales(Conditions conditions) {
+      int sales = conditions.findOpenSales(openSales);
+      return objective == Objective.SLOWEST_SALE && Integer.bitCount(sales) > 1 ? sales : 0;
     }
 
     private void addShift(int rampEndStep) {

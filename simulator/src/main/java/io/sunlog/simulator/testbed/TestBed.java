@@ -1,6 +1,7 @@
 package io.sunlog.simulator.testbed;
 
 import io.sunlog.controller.DecisionRule;
+import io.sunlog.core.tuning.Objective;
 import io.sunlog.simulator.testbed.Scenario.Kind;
 import io.sunlog.simulator.testbed.ScenarioScore.Shift;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class TestBed {
    */
   public record Summary(
       DecisionRule rule,
+      Objective objective,
       int scenarioCount,
       double medianOptimumRatio,
       double worstOptimumRatio,
@@ -42,7 +44,7 @@ public final class TestBed {
       return String.format(
           Locale.ROOT,
           """
-          %s, %d scenarios, %d leader moves
+          %s, %s, %d scenarios, %d leader moves
             latency over the offline optimum: median %.3f, worst %.3f
             latency over the best fixed plan: median %.3f, worst %.3f; %d above %.1f
             near-ties with more than one move: %d of %d
@@ -50,6 +52,7 @@ public final class TestBed {
           %s\
           """,
           rule,
+          objective,
           scenarioCount,
           moveCount,
           medianOptimumRatio,
@@ -70,15 +73,17 @@ public final class TestBed {
   private TestBed() {}
 
   /** Runs the scenarios on all cores. */
-  public static Summary scoreRule(DecisionRule rule, long firstSeed, int scenarioCount) {
+  public static Summary scoreRule(
+      DecisionRule rule, Objective objective, long firstSeed, int scenarioCount) {
     List<ScenarioScore> scores =
         LongStream.range(0, scenarioCount)
             .parallel()
-            .mapToObj(offset -> ScenarioScore.scoreScenario(firstSeed + offset, rule))
+            .mapToObj(offset -> ScenarioScore.scoreScenario(firstSeed + offset, rule, objective))
             .toList();
     List<Shift> shifts = scores.stream().flatMap(score -> score.shifts().stream()).toList();
     return new Summary(
         rule,
+        objective,
         scenarioCount,
         findQuantile(scores, ScenarioScore::getOptimumRatio, 0.5),
         findQuantile(scores, ScenarioScore::getOptimumRatio, 1),

@@ -3,7 +3,10 @@ package io.sunlog.simulator.testbed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.controller.DecisionRule;
+import io.sunlog.core.tuning.Objective;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TestBedTest {
   /** The first of the seeds that the controller was tuned on. Evaluation uses lower ones. */
@@ -11,9 +14,11 @@ class TestBedTest {
 
   private static final int KIND_COUNT = Scenario.Kind.values().length;
 
-  @Test
-  void defaultRuleMeetsTheTargetsOnEachKindOfScenario() {
-    TestBed.Summary summary = TestBed.scoreRule(DecisionRule.GRADED, TUNING_SEED, KIND_COUNT);
+  @ParameterizedTest
+  @EnumSource
+  void defaultRuleMeetsTheTargetsOnEachKindOfScenario(Objective objective) {
+    TestBed.Summary summary =
+        TestBed.scoreRule(DecisionRule.GRADED, objective, TUNING_SEED, KIND_COUNT);
 
     assertThat(summary.misses()).isEmpty();
     assertThat(summary.medianOptimumRatio()).isBetween(1.0, 1.1);
@@ -23,9 +28,11 @@ class TestBedTest {
 
   @Test
   void sameSeedGivesSameScoreWhichTheOfflineOptimumBounds() {
-    ScenarioScore score = ScenarioScore.scoreScenario(TUNING_SEED, DecisionRule.THRESHOLD);
+    ScenarioScore score =
+        ScenarioScore.scoreScenario(TUNING_SEED, DecisionRule.THRESHOLD, Objective.MEAN);
 
-    assertThat(ScenarioScore.scoreScenario(TUNING_SEED, DecisionRule.THRESHOLD)).isEqualTo(score);
+    assertThat(ScenarioScore.scoreScenario(TUNING_SEED, DecisionRule.THRESHOLD, Objective.MEAN))
+        .isEqualTo(score);
     assertThat(score.offlineOptimumMs())
         .isLessThan(score.latencyMs())
         .isLessThanOrEqualTo(score.fixedMs());

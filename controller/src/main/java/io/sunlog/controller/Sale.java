@@ -1,0 +1,118 @@
+package io.sunlog.controller;
+
+/**
+ * The hot events of one home, from the time at which they have {@link #CLOSING_SHARE} of all
+ * writes.
+ *
+ * @param open whether the sale counts for the objective
+ * @param largeSeconds the time for which it has had the opening share, without interruption
+ * @param smallSeconds the time for which it has had less than the closing share, less the time for
+ *     which it has had more
+ */
+record Sale(
+    int region,
+    boolean open,
+    Load load,
+    double ageSeconds,
+    double largeSeconds,
+    double smallSeconds) {
+  static final double CLOSING_SHARE = 0.05;
+  private static final double OPENING_SHARE = 0.1;
+
+  /**
+   * At a step, old shares meet new rates until the next reports. So a sale opens only once its
+   * share has lasted this long, unless it has the majority.
+   */
+  private static final double CONFIRMATION_SECONDS = 0.45;
+
+  private static final double MAJORITY_SHARE = 0.5;
+
+  /**
+   * For this long after it reaches the closing share, a sale may be rising to the opening share.
+   */
+  private static final double RISING_SECONDS = 1;
+
+  /** A sale that is no longer new outlasts noise, and the missing rates after an election. */
+  private static final double CLOSING_SECONDS = 1;
+
+  private static final double NEW_SECONDS = 3;
+
+  /** A new sale is credible once its events have outlasted a spike of 1 s and its last reports. */
+  private static final double CREDIBLE_SECONDS = 1.35;
+
+  /** At this rate, which few clients cannot produce, it is credible at its third observation. */
+  private static final double SURGE_WRITE_RATE = 20_000;
+
+  private static final double CREDIBLE_SURGE_SECONDS = 0.15;
+
+  /**
+   * A sale's writes at one observation.
+   *
+   * @param writeRate the writes per second to its events, from all regions
+   * @param share that rate over all writes
+   * @param hotSeconds the time for which its events have been hot, with any home, weighted by rate
+   */
+  record Load(int eventCount, double writeRate, double share, double hotSeconds) {
+    static final Load NONE = new Load(0, 0, 0, 0);
+
+    Load addEvent(double eventRate, double eventShare, double eventHotSeconds) {
+      double rate = writeRate + eventRate;
+      return new Load(
+          eventCount + 1,
+          rate,
+          share + eventShare,
+          (writeRate * hotSeconds + eventRate * eventHotSeconds) / rate);
+    }
+  }
+
+  static Sale createNew(int region, Load load) {
+    return new Sale(region, load.share() > MAJORITY_SHARE, load, 0, 0, 0);
+  }
+
+  Sale advanceTime(double elapsedSeconds, Load newLoad) {
+    double large = newLoad.share() < OPENING_SHARE ? 0 : largeSeconds + elapsedSeconds;
+    return new Sale(
+        region,
+        open || newLoad.share() > MAJORITY_SHARE || large >= CONFIRMATION_SECONDS,
+        newLoad,
+        ageSeconds + elapsedSeconds,
+        large,
+        newLoad.share() < CLOSING_SHARE
+            ? smallSeconds + elapsedSeconds
+            : Math.max(0, smallSeconds - elapsedSeconds));
+  }
+
+  /** {@code superseded} is whether any sale {@link #isNewMajority}. */
+  boolean hasEnded(boolean superseded) {
+    return load.share() < CLOSING_SHARE
+        && (superseded || !open || isNew() || smallSeconds >= CLOSING_SECONDS);
+  }
+
+  boolean isNew() {
+    return ageSeconds < NEW_SECONDS;
+  }
+
+  boolean isNewMajority() {
+    return isNew() && load.share() > MAJORITY_SHARE;
+  }
+
+  /**
+   * Returns whether it may be about to open, or to close.
+   *
+   * @param changing whether any open sale {@link #isNew}
+   */
+  boolean isUndecided(boolean changing) {
+    return open
+        ? load.share() < (changing ? OPENING_SHARE : CLOSING_SHARE)
+        : ageSeconds < RISING_SECONDS || largeSeconds > 0;
+  }
+
+  boolean isNewAndCredible() {
+    return isNew()
+        && (load.writeRate() >= SURGE_WRITE_RATE
+            ? largeSeconds >= CREDIBLE_SURGE_SECONDS
+            : largeSeconds >= CONFIRMATION_SECONDS
+                && load.hotSeconds() >= CREDIBLE_SECONDS
+                && load.hotSeconds() < NEW_SECONDS);
+  }
+}
