@@ -563,6 +563,7 @@ public final class Replica {
     advanceElections();
     gateway.flush();
     leaderRole.flush();
+    follower.commitOfferedEntries();
     flushDisk();
     applier.applyCommitted();
     follower.sendAcknowledgements();

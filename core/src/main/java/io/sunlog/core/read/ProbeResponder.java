@@ -86,12 +86,15 @@ final class ProbeResponder {
     // unknown, so the largest read quorum applies.
     LogPosition required = local.metadata().getRequiredPosition();
     boolean behind = required.isAfter(log.getLastPosition());
+    Replicator replicator = leaderRole.getReplicator();
     Message.ProbeReply reply =
         new Message.ProbeReply(
             probe.gatewayBootId(),
             probe.round(),
             local.terms().getTerm(),
-            leaderRole.isEstablished() ? log.getCommitIndex() : Message.ProbeReply.NOT_LEADER,
+            replicator != null && leaderRole.isEstablished()
+                ? replicator.getReadIndex()
+                : Message.ProbeReply.NOT_LEADER,
             behind ? required : log.getLastPosition(),
             behind ? context.getMembership().getElectionQuorum() : log.getQuorums().readQuorum(),
             leases.holdsTermLease());
@@ -99,7 +102,6 @@ final class ProbeResponder {
       localGateway.accept(reply);
     } else {
       context.sendMessage(probe.gateway(), reply);
-      Replicator replicator = leaderRole.getReplicator();
       if (replicator != null) {
         replicator.recordReadReply(probe.gateway());
       }

@@ -129,7 +129,8 @@ public final class ReadCoordinator {
   public boolean tryExecuteStale(QueryBatch batch) {
     ReadStrategy strategy = staleReads.findConfirmingStrategy();
     if (strategy != null) {
-      executor.executeAtIndex(List.of(new SelectedQueries(batch, null)), 0, strategy);
+      executor.executeAtPosition(
+          List.of(new SelectedQueries(batch, null)), LogPosition.ORIGIN, strategy);
     }
     return strategy != null;
   }
@@ -171,8 +172,8 @@ public final class ReadCoordinator {
     Collection<ReadRound> served =
         rounds.subMap(lastLeaseRound, false, leaderReply.round(), true).values();
     for (ReadRound round : served) {
-      executor.executeAtIndex(
-          round.reads.leased(), leaderReply.leaderCommitIndex(), ReadStrategy.LEASE);
+      executor.executeAtPosition(
+          round.reads.leased(), leaderReply.getReadPosition(), ReadStrategy.LEASE);
     }
     lastLeaseRound = leaderReply.round();
     // A wide round is still needed while an earlier round has clock-free reads.
@@ -187,13 +188,13 @@ public final class ReadCoordinator {
     if (leaderReply == null || !allowsClockFreeRule(ReadStrategy.LEADER)) {
       return;
     }
-    long index = leaderReply.leaderCommitIndex();
+    LogPosition position = leaderReply.getReadPosition();
     Map<Long, ReadRound> served = rounds.headMap(leaderReply.round(), true);
     served.forEach(
         (number, round) -> {
-          executor.executeAtIndex(round.reads.clockFree(), index, ReadStrategy.LEADER);
+          executor.executeAtPosition(round.reads.clockFree(), position, ReadStrategy.LEADER);
           if (number > lastLeaseRound) {
-            executor.executeAtIndex(round.reads.leased(), index, ReadStrategy.LEADER);
+            executor.executeAtPosition(round.reads.leased(), position, ReadStrategy.LEADER);
           }
         });
     served.clear();

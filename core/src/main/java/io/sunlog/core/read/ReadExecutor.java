@@ -47,10 +47,10 @@ final class ReadExecutor {
     log.addListener(conflicts);
   }
 
-  /** Answers {@code reads} once the committed {@code index} is applied. */
-  void executeAtIndex(List<SelectedQueries> reads, long index, ReadStrategy strategy) {
+  /** Answers {@code reads} once the entry at {@code position}, or a later term's, is applied. */
+  void executeAtPosition(List<SelectedQueries> reads, LogPosition position, ReadStrategy strategy) {
     for (SelectedQueries queries : reads) {
-      addWait(new ApplyWait(queries, index, Long.MAX_VALUE, strategy));
+      addWait(new ApplyWait(queries, position.index(), position.term(), strategy));
     }
   }
 
@@ -95,7 +95,8 @@ final class ReadExecutor {
   }
 
   private void addWait(ApplyWait wait) {
-    if (wait.index() <= applier.getQueuedPosition().index()) {
+    LogPosition queued = applier.getQueuedPosition();
+    if (wait.index() <= queued.index() || wait.lastTerm() < queued.term()) {
       endedWaits.addLast(wait);
     } else if (!wait.reads().isCompleted()) {
       applyWaits.add(wait);

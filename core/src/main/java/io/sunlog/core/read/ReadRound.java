@@ -46,7 +46,7 @@ final class ReadRound {
     if (reply.termLease()) {
       leasedTerms[sender] = Math.max(leasedTerms[sender], reply.term());
     }
-    if (reply.leaderCommitIndex() != Message.ProbeReply.NOT_LEADER
+    if (reply.leaderReadIndex() != Message.ProbeReply.NOT_LEADER
         && (leaderReply == null || reply.term() > leaderReply.term())) {
       leaderReply = reply;
     }

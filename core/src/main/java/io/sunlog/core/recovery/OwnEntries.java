@@ -10,7 +10,7 @@ import io.sunlog.core.state.durable.ReplicatedLog;
 
 /**
  * Tracks the suffix of the log that this start has written as a leader. Unlike any other holder,
- * the writer knows which of these entries it has committed, and where their term ends.
+ * the writer knows which of these entries it has committed or offered, and where their term ends.
  */
 public final class OwnEntries implements LogListener {
   private static final long NO_INDEX = Long.MAX_VALUE;
@@ -18,6 +18,7 @@ public final class OwnEntries implements LogListener {
   private final ReplicaContext context;
   private final ReplicatedLog log;
   private long firstIndex = NO_INDEX;
+  private long offeredIndex;
   private boolean endsWithHandoff;
 
   OwnEntries(ReplicaContext context, ReplicatedLog log) {
@@ -29,6 +30,11 @@ public final class OwnEntries implements LogListener {
   public void recordTakeover(long takeoverIndex) {
     firstIndex = endsWithHandoff ? takeoverIndex : Math.min(firstIndex, takeoverIndex);
     endsWithHandoff = false;
+  }
+
+  /** Records that a gateway may commit the entries through {@code index} at any later time. */
+  public void recordOffer(long index) {
+    offeredIndex = index;
   }
 
   /** After a handoff, the successor can commit these entries with this replica's reply. */
@@ -47,7 +53,7 @@ public final class OwnEntries implements LogListener {
     if (firstIndex == NO_INDEX) {
       return log.getLastPosition();
     }
-    return log.getPosition(Math.max(log.getCommitIndex(), firstIndex - 1));
+    return log.getPosition(Math.max(Math.max(log.getCommitIndex(), offeredIndex), firstIndex - 1));
   }
 
   /** Returns whether {@code heartbeat} shows an own entry or commit that this start has lost. */
@@ -84,10 +90,12 @@ public final class OwnEntries implements LogListener {
   @Override
   public void onTruncated(long fromIndex) {
     firstIndex = NO_INDEX;
+    offeredIndex = 0;
   }
 
   @Override
   public void onReset(LogPosition base) {
     firstIndex = NO_INDEX;
+    offeredIndex = 0;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.execution.ManualExecutor;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.read.ReadFixture.Answer;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayList;
@@ -23,7 +24,8 @@ class ReadExecutorTest {
     }
     fixture.log.commitThrough(10_000);
 
-    fixture.reads.executeAtIndex(fixture.createReads(Runnable::run, 1), 10_000, ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(Runnable::run, 1), new LogPosition(1, 10_000), ReadStrategy.LEASE);
     runUntilIdle();
 
     assertThat(fixture.answers).containsExactly(new Answer(1, 10_000, 10_000, 10_000));
@@ -32,8 +34,10 @@ class ReadExecutorTest {
   @Test
   void readsThatExceedTheQueueAreAnsweredByLaterFlushes() {
     for (int count = 0; count < 200; count++) {
-      fixture.reads.executeAtIndex(
-          fixture.createReads(Runnable::run, new int[100]), 0, ReadStrategy.LEASE);
+      fixture.reads.executeAtPosition(
+          fixture.createReads(Runnable::run, new int[100]),
+          new LogPosition(1, 0),
+          ReadStrategy.LEASE);
     }
 
     fixture.flushReplica();
@@ -63,8 +67,10 @@ class ReadExecutorTest {
 
   @Test
   void delegatedQueryNamesTheIndexOfItsScopeAndGlobalQueryIsNotDelegated() {
-    fixture.reads.executeAtIndex(
-        fixture.createReads(delegatedTasks::add, 0, 1, 2), 0, ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(delegatedTasks::add, 0, 1, 2),
+        new LogPosition(1, 0),
+        ReadStrategy.LEASE);
     runUntilIdle();
     fixture.appendCommands(1, 1, 3);
     fixture.log.commitThrough(2);
@@ -80,10 +86,14 @@ class ReadExecutorTest {
   void batchThatOneScopeDominatesIsNotDelegated() {
     int[] skewed = IntStream.range(0, 20).map(position -> position < 15 ? 1 : 2).toArray();
     int[] balanced = IntStream.range(0, 30).map(position -> position < 15 ? 1 : 2).toArray();
-    fixture.reads.executeAtIndex(
-        fixture.createReads(delegatedTasks::add, skewed), 0, ReadStrategy.LEASE);
-    fixture.reads.executeAtIndex(
-        fixture.createReads(delegatedTasks::add, balanced), 0, ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(delegatedTasks::add, skewed),
+        new LogPosition(1, 0),
+        ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(delegatedTasks::add, balanced),
+        new LogPosition(1, 0),
+        ReadStrategy.LEASE);
 
     runUntilIdle();
 
@@ -102,8 +112,8 @@ class ReadExecutorTest {
               }
             },
             executor);
-    fixture.reads.executeAtIndex(
-        fixture.createReads(delegatedTasks::add, 1), 0, ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(delegatedTasks::add, 1), new LogPosition(1, 0), ReadStrategy.LEASE);
     runUntilIdle();
     fixture.appendCommands(1, 1);
     fixture.log.commitThrough(1);
@@ -119,8 +129,10 @@ class ReadExecutorTest {
     List<String> refusals = new ArrayList<>();
     fixture.refusalHandler = refusal -> refusals.add(refusal.message());
     int unknownScope = ScopedCounters.MAX_SCOPE + 1;
-    fixture.reads.executeAtIndex(
-        fixture.createReads(delegatedTasks::add, 1, unknownScope, 2), 0, ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(delegatedTasks::add, 1, unknownScope, 2),
+        new LogPosition(1, 0),
+        ReadStrategy.LEASE);
     runUntilIdle();
 
     delegatedTasks.getFirst().run();
@@ -138,8 +150,10 @@ class ReadExecutorTest {
           throw failure;
         };
     int unknownScope = ScopedCounters.MAX_SCOPE + 1;
-    fixture.reads.executeAtIndex(
-        fixture.createReads(delegatedTasks::add, unknownScope), 0, ReadStrategy.LEASE);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(delegatedTasks::add, unknownScope),
+        new LogPosition(1, 0),
+        ReadStrategy.LEASE);
     runUntilIdle();
 
     delegatedTasks.getFirst().run();

@@ -12,11 +12,11 @@ class ReadRoundTest {
   private final ReadRound round = new ReadRound(new RoundReads(), false, 9, 0, 0);
 
   private void addReply(
-      int sender, long term, long leaderCommitIndex, long lastIndex, int readQuorum) {
+      int sender, long term, long leaderReadIndex, long lastIndex, int readQuorum) {
     round.addReply(
         sender,
         new Message.ProbeReply(
-            1, 1, term, leaderCommitIndex, new LogPosition(1, lastIndex), readQuorum, false));
+            1, 1, term, leaderReadIndex, new LogPosition(1, lastIndex), readQuorum, false));
   }
 
   @Test
@@ -28,7 +28,7 @@ class ReadRoundTest {
     assertThat(round.getConfirmedLeaderReply(3)).isNull();
 
     addReply(3, 1, NOT_LEADER, 10, 7);
-    assertThat(round.getConfirmedLeaderReply(3).leaderCommitIndex()).isEqualTo(10);
+    assertThat(round.getConfirmedLeaderReply(3).leaderReadIndex()).isEqualTo(10);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.execution.ApplierFixture;
 import io.sunlog.core.execution.machine.BatchExecutor;
 import io.sunlog.core.model.clock.ClockReading;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadFixture.Answer;
@@ -69,7 +70,8 @@ class SlowExecutionTest {
     ReadFixture fixture = new ReadFixture(new SlowCounters(), new SlicingExecutor());
     fixture.appendCommands(1, repeatScope(1, 1000));
     fixture.log.commitThrough(1000);
-    fixture.reads.executeAtIndex(fixture.createReads(Runnable::run, 1), 1000, ReadStrategy.LEADER);
+    fixture.reads.executeAtPosition(
+        fixture.createReads(Runnable::run, 1), new LogPosition(1, 1000), ReadStrategy.LEADER);
     fixture.flushReplica();
     assertThat(clockNanos).isLessThan(Timeouts.HEARTBEAT_INTERVAL_NANOS);
     assertThat(fixture.answers).isEmpty();

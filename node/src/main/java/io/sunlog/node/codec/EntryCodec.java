@@ -4,6 +4,7 @@ import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
 import java.nio.ByteBuffer;
@@ -37,6 +38,27 @@ final class EntryCodec {
     writer.writeVarLong(append.commitIndex());
     writer.writeVarLong(append.quorumReaders());
     writer.writeVarLong(append.relayRecipients());
+    writeOffer(append.offer(), writer);
+  }
+
+  private static void writeOffer(CommitOffer offer, WireWriter writer) {
+    writer.writeVarLong(offer.gateways());
+    if (offer.gateways() != ReplicaSets.EMPTY) {
+      writer.writeVarLong(offer.index());
+      writer.writeVarLong(offer.follower());
+      writer.writeFixedLong(offer.followerBootId());
+    }
+  }
+
+  private static CommitOffer readOffer(WireReader reader, int replicaCount) {
+    int gateways = reader.readInt("offer.gateways", 0, ReplicaSets.ofAll(replicaCount));
+    return gateways == ReplicaSets.EMPTY
+        ? CommitOffer.NONE
+        : new CommitOffer(
+            reader.readNonNegativeLong("offer.index"),
+            gateways,
+            reader.readInt("offer.follower", 0, replicaCount - 1),
+            reader.readFixedLong("offer.followerBootId"));
   }
 
   static Message.Append readAppend(WireReader reader, int replicaCount) {
@@ -55,7 +77,8 @@ final class EntryCodec {
         readEntries(previous, reader),
         reader.readNonNegativeLong("commitIndex"),
         reader.readInt("quorumReaders", 0, ReplicaSets.ofAll(replicaCount)),
-        reader.readInt("relayRecipients", 0, ReplicaSets.ofAll(replicaCount)));
+        reader.readInt("relayRecipients", 0, ReplicaSets.ofAll(replicaCount)),
+        readOffer(reader, replicaCount));
   }
 
   /** Writes consecutive {@code entries} after the index that precedes them. */

@@ -17,6 +17,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.log.WriteId;
 import io.sunlog.core.model.message.Candidacy;
+import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.message.DiskReport;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.Election;
@@ -368,7 +369,15 @@ public final class MessageGenerator {
         previous,
         entries,
         nextCount(),
-        random.nextInt() & ReplicaSets.ofAll(replicaCount));
+        random.nextInt() & ReplicaSets.ofAll(replicaCount),
+        ReplicaSets.EMPTY,
+        random.nextBoolean()
+            ? CommitOffer.NONE
+            : new CommitOffer(
+                nextCount(),
+                1 + random.nextInt(ReplicaSets.ofAll(replicaCount)),
+                random.nextInt(replicaCount),
+                random.nextLong()));
   }
 
   private Message nextLogChunk() {

@@ -16,6 +16,8 @@ public final class InvariantViolation extends RuntimeException {
     APPLY_MISMATCH,
     /** An entry was committed or acknowledged before enough replicas had fsynced it. */
     PREMATURE_COMMIT,
+    /** An offer lacked two fsyncs or {@code w = 3}, or a later probe reply omitted its entries. */
+    INVALID_OFFER,
     LOST_COMMITTED_ENTRY,
     /** An election was won without an election quorum of distinct votes. */
     INVALID_ELECTION,

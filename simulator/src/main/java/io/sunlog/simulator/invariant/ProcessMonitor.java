@@ -36,6 +36,7 @@ public final class ProcessMonitor {
   private final ElectionMonitor elections;
   private final ParticipationMonitor participation;
   private final MovedTailMonitor movedTail;
+  private final CommitOfferMonitor offers;
   private final Coverage coverage;
   private final int self;
   private final long bootId;
@@ -66,6 +67,7 @@ public final class ProcessMonitor {
             metadata == null ? 0 : Metadata.decodeMetadata(metadata).getCommitIndex());
     coverage = logs.getCoverage();
     movedTail = new MovedTailMonitor(logs);
+    offers = new CommitOfferMonitor(logs, self);
     leases = new LeaseMessageMonitor(logs, self, bootId);
 
     SnapshotDescriptor snapshot = recovered.snapshot();
@@ -97,6 +99,7 @@ public final class ProcessMonitor {
     promotion.observeRevert(snapshot.promotion);
     leases.observeRevert();
     logs.observeRevert(last.position);
+    offers.observeRevert();
     reverted = true;
   }
 
@@ -113,7 +116,10 @@ public final class ProcessMonitor {
       case Message.VoteRequest request -> elections.observeVoteRequest(request);
       case Message.VoteReply reply -> elections.observeReceivedReply(sender, reply);
       case Message.FastVote vote -> elections.observeFastVote(sender, vote);
-      case Message.Append append -> elections.observeAppend(sender, append);
+      case Message.Append append -> {
+        elections.observeAppend(sender, append);
+        offers.observeReceivedAppend(append);
+      }
       case Message.ProbeReply reply
           when reply.readQuorum() > last.quorums.readQuorum()
               && reply.lastPosition().isAfter(last.position) ->
@@ -125,6 +131,7 @@ public final class ProcessMonitor {
   public void observeSentMessage(int recipients, Message message) {
     leases.observeSentMessage(recipients, message);
     participation.observeSentMessage(recipients, message);
+    offers.observeSentMessage(message);
     switch (message) {
       case Message.HeartbeatReply reply -> {
         if (promotion.hasEpoch()) {
@@ -189,6 +196,7 @@ public final class ProcessMonitor {
         logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
       }
       records.forEach(this::observeFeedRecord);
+      offers.observeAppliedIndex(position.index());
     }
   }
 

@@ -25,6 +25,8 @@ public enum RareState {
   BATCH_INTENT_APPENDED,
   BATCH_SPLIT,
   APPEND_RELAYED,
+  /** A gateway applied an offered entry before any append had announced its commit. */
+  CONDITIONAL_COMMIT,
   /** Earlier entries had executed some commands of a batch, but not all. */
   BATCH_PARTLY_DUPLICATE,
 

@@ -167,7 +167,7 @@ class PacingTest extends Scenario {
                 index ->
                     messages.get(index - 1).message() instanceof ProbeReply reply
                         && messages.get(index).message() instanceof Append append
-                        && append.commitIndex() == reply.leaderCommitIndex())
+                        && append.commitIndex() == reply.leaderReadIndex())
             .count();
     // Each of the 7 heartbeats may precede the announcements for two of the 100 rounds.
     assertThat(joinedCount).isGreaterThanOrEqualTo(86);

@@ -271,6 +271,7 @@ public final class LeaderRole {
     Replicator replicator = getReplicator();
     if (replicator != null) {
       replicator.advanceCommitIndex();
+      replicator.advanceOffer(applier.getPolicy().leasesEnabled());
     }
     Leadership active = getActiveLeadership();
     if (active != null) {

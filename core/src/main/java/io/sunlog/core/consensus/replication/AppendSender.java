@@ -3,6 +3,7 @@ package io.sunlog.core.consensus.replication;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -32,6 +33,7 @@ final class AppendSender {
   private final LocalState local;
   private final ReplicatedLog log;
   private final Pacing pacing;
+  private final CommitOfferer offerer;
   private final List<FollowerProgress> followers;
   private final RelaySelector relays;
   private final SlowStart slowStart;
@@ -54,12 +56,14 @@ final class AppendSender {
       ReplicaContext context,
       LocalState local,
       Pacing pacing,
+      CommitOfferer offerer,
       List<FollowerProgress> followers,
       long takeoverIndex,
       BooleanSupplier leading) {
     this.context = context;
     this.local = local;
     this.pacing = pacing;
+    this.offerer = offerer;
     this.followers = followers;
     this.takeoverIndex = takeoverIndex;
     this.leading = leading;
@@ -206,6 +210,7 @@ final class AppendSender {
       return false;
     }
     return progress.heartbeatDue
+        || isOfferDue(progress, progress.nextIndex - 1)
         || (!progress.probing
             && progress.announcedCommitIndex
                 < Math.min(log.getCommitIndex(), progress.nextIndex - 1)
@@ -221,6 +226,8 @@ final class AppendSender {
     return progress.heartbeatDue
         || !leading.getAsBoolean()
         || progress.sinceEntries.hasElapsedOrRequestFlush(intervalNanos)
+        || (progress.nextIndex <= offerer.getOffer().index()
+            && isOfferDue(progress, Long.MAX_VALUE))
         // An announcement takes the entries along if it covers some, or if they are nearly due.
         || (progress.announcedCommitIndex < log.getCommitIndex()
             && (progress.nextIndex <= log.getCommitIndex()
@@ -229,6 +236,21 @@ final class AppendSender {
                         - pacing.getCommitIntervalNanos(
                             progress.follower, progress.announcedCommitIndex)))
             && isCommitIntervalOver(progress));
+  }
+
+  /** Returns whether a request of the follower waits for the offer, up to {@code maxIndex}. */
+  private boolean isOfferDue(FollowerProgress progress, long maxIndex) {
+    CommitOffer offer = offerer.getOffer();
+    long knownIndex = Math.max(progress.announcedOfferIndex, log.getCommitIndex());
+    if (progress.probing
+        || !offer.isAddressedTo(progress.follower)
+        || Math.min(offer.index(), maxIndex) <= knownIndex) {
+      return false;
+    }
+    return ReplicaSets.contains(readingGateways, progress.follower)
+        || (knownIndex < offerer.getAwaitedIndex(progress.follower)
+            && progress.sinceCommitAnnouncement.hasElapsedOrRequestFlush(
+                pacing.getAwaitedIntervalNanos(progress.follower)));
   }
 
   private boolean isCommitIntervalOver(FollowerProgress progress) {
@@ -331,7 +353,13 @@ final class AppendSender {
       progress.lastBatchEndedLog = progress.nextIndex > sendableIndex;
     }
     long commitIndex = Math.min(log.getCommitIndex(), progress.nextIndex - 1);
-    if (commitIndex > progress.announcedCommitIndex) {
+    CommitOffer offer = offerer.getOffer();
+    long offerIndex =
+        offer.isAddressedTo(progress.follower)
+            ? Math.min(offer.index(), progress.nextIndex - 1)
+            : 0;
+    if (commitIndex > progress.announcedCommitIndex
+        || offerIndex > Math.max(commitIndex, progress.announcedOfferIndex)) {
       progress.sinceCommitAnnouncement.restart();
       if (!progress.heartbeatDue) {
         pacing.recordAnnouncement(
@@ -339,6 +367,7 @@ final class AppendSender {
       }
     }
     progress.announcedCommitIndex = commitIndex;
+    progress.announcedOfferIndex = offerIndex;
   }
 
   private Message.Append createAppend(
@@ -351,6 +380,8 @@ final class AppendSender {
         log.getPosition(nextIndex - 1),
         entries,
         log.getCommitIndex(),
-        local.terms().getQuorumReaders());
+        local.terms().getQuorumReaders(),
+        ReplicaSets.EMPTY,
+        offerer.getOffer());
   }
 }

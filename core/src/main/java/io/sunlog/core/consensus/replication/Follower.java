@@ -29,6 +29,7 @@ public final class Follower {
   private final RevertDetector revertDetector;
   private final Applier applier;
   private final LocalState local;
+  private final ConditionalCommitter committer;
   private final ReplicaContext.Stopwatch sincePacingUpdate;
 
   /** The term to which {@link #matchedIndex} and {@link #acknowledgedIndex} belong. */
@@ -65,6 +66,7 @@ public final class Follower {
     this.revertDetector = revertDetector;
     this.applier = applier;
     this.local = local;
+    committer = new ConditionalCommitter(context, local, recovery);
     sincePacingUpdate = context.createStopwatch();
   }
 
@@ -84,6 +86,7 @@ public final class Follower {
       acknowledgedIndex = 0;
       pendingReplyRecipients = ReplicaSets.EMPTY;
     }
+    committer.recordOffer(sender, append.offer());
     LogPosition previous = append.previous();
     long trustedIndex = findTrustedIndex();
     if (previous.index() > log.getCommitIndex()
@@ -174,14 +177,22 @@ public final class Follower {
       pacedLeader = terms.getLeader();
       pacedQuorum = log.getQuorums().replicationQuorum();
       writeIntervalNanos = Pacing.computeFollowerWriteIntervalNanos(context, local);
+      committer.updateInterval();
     }
   }
 
   /** Returns the minimum interval between this replica's writes of entries. */
   public long getWriteIntervalNanos() {
     return pacedLeader == terms.getLeader() && pacedQuorum == log.getQuorums().replicationQuorum()
-        ? writeIntervalNanos
+        ? Math.min(writeIntervalNanos, committer.computeMaxWriteIntervalNanos())
         : 0;
+  }
+
+  /** Commits the entries for which this replica's fsync completes the leader's offer. */
+  public void commitOfferedEntries() {
+    if (matchedTerm == terms.getTerm()) {
+      committer.commitOfferedEntries(Math.min(matchedIndex, disk.getDurableIndex()));
+    }
   }
 
   /** Sends the acknowledgements that are due: at most one to each sender. */

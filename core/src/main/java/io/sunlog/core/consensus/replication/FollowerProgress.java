@@ -49,6 +49,7 @@ final class FollowerProgress {
   long bootIdChangeNanos;
 
   long announcedCommitIndex;
+  long announcedOfferIndex;
 
   /** While true, only empty appends go out, until one shows that the entry before them matches. */
   boolean probing;
@@ -143,6 +144,7 @@ final class FollowerProgress {
     relay.relayRecipients &= ~ReplicaSets.of(follower);
     relay = null;
     announcedCommitIndex = 0;
+    announcedOfferIndex = 0;
     sinceRelayEnd.restart();
     while (!unacknowledged.isEmpty() && unacknowledged.getLast().lastIndex() >= nextIndex) {
       unacknowledgedBytes -= unacknowledged.removeLast().sizeBytes();

@@ -2,6 +2,7 @@ package io.sunlog.core.consensus.replication;
 
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -57,6 +58,7 @@ public final class Pacing {
   private final long[] awaitedIndexes;
 
   private long decidingInterval;
+  private boolean offerFaster;
 
   /**
    * Whether the present flush has appended an entry that cannot spare {@link #decidingInterval}.
@@ -76,7 +78,7 @@ public final class Pacing {
     awaitedIndexes = new long[context.getReplicaCount()];
     observedLastIndex = local.log().getLastIndex();
     observedCommitIndex = local.log().getCommitIndex();
-    updateIntervals(_ -> true);
+    updateIntervals(_ -> true, CommitOffer.NONE);
   }
 
   /**
@@ -142,6 +144,25 @@ public final class Pacing {
             roundTripNanos / LOAD_DIVISOR, Math.min(loadNanos, Timeouts.MAX_BATCH_INTERVAL_NANOS)));
   }
 
+  /**
+   * Returns the interval between the fsyncs of the two replicas that {@code offer} counts. Like a
+   * gateway's own, it is inversely proportional to the share of the busiest gateway.
+   */
+  static long computeOfferIntervalNanos(PeerTable peers, CommitOffer offer) {
+    return offer.gateways() == ReplicaSets.EMPTY
+        ? Long.MAX_VALUE
+        : Math.max(
+            (long)
+                (FULL_SHARE_INTERVAL_NANOS
+                    / peers.getRequestRates().computeMaxShare(offer.gateways())),
+            peers.getRequestRates().computeLoadIntervalNanos());
+  }
+
+  /** Returns whether the nearest follower acknowledges notably sooner than the deciding one. */
+  boolean isOfferFaster() {
+    return offerFaster;
+  }
+
   /** Notes the gateways of the entries that were appended or committed since the last call. */
   void observeLog() {
     ReplicatedLog log = local.log();
@@ -185,20 +206,29 @@ public final class Pacing {
         announcedIndex < awaitedIndexes[follower]
             || ReplicaSets.contains(local.terms().getQuorumReaders(), follower);
     if (awaited) {
-      return waitFactors[follower] * gatewayIntervals[follower];
+      return getAwaitedIntervalNanos(follower);
     }
     return waitFactors[follower] == READER_WAIT_FACTOR
         ? READER_WAIT_FACTOR * Timeouts.MAX_BATCH_INTERVAL_NANOS
         : Math.max(gatewayIntervals[follower], UNAWAITED_COMMIT_INTERVAL_NANOS);
   }
 
+  /** Returns the interval before an announcement that a request of {@code follower} waits for. */
+  long getAwaitedIntervalNanos(int follower) {
+    return waitFactors[follower] * gatewayIntervals[follower];
+  }
+
   /** Commits do not wait for a follower for which {@code keepsUp} is false. */
-  void updateIntervals(IntPredicate keepsUp) {
+  void updateIntervals(IntPredicate keepsUp, CommitOffer offer) {
     PeerTable peers = local.peers();
     long decidingNanos =
         peers.getLongestRoundTripNanos(
             peers.findNearestPeers(
                 local.log().getQuorums().replicationQuorum() - 1, keepsUp.and(peers::isHealthy)));
+    long nearestNanos =
+        peers.getLongestRoundTripNanos(peers.findNearestPeers(1, keepsUp.and(peers::isHealthy)));
+    offerFaster = decidingNanos - nearestNanos >= CommitOffer.MIN_GAIN_MICROS * 1000L;
+    long offerIntervalNanos = computeOfferIntervalNanos(peers, offer);
     long loadNanos = peers.getRequestRates().computeLoadIntervalNanos() / 3;
     decidingInterval =
         Math.max(
@@ -213,11 +243,14 @@ public final class Pacing {
               ? 0
               : Math.abs(decidingNanos - roundTripNanos);
       entryIntervals[replica] = slackNanos / SLACK_DIVISOR;
+      if (replica == context.getSelf() || replica == offer.follower()) {
+        entryIntervals[replica] = Math.min(entryIntervals[replica], offerIntervalNanos);
+      }
       gatewayIntervals[replica] = computeGatewayIntervalNanos(peers, replica, roundTripNanos);
     }
   }
 
-  private List<LogEntry> getEntriesAfter(long index, long lastIndex) {
+  List<LogEntry> getEntriesAfter(long index, long lastIndex) {
     long firstIndex = Math.max(index + 1, local.log().getFirstCachedIndex());
     return firstIndex > lastIndex
         ? List.of()
@@ -225,7 +258,7 @@ public final class Pacing {
   }
 
   /** Returns the replica whose clients sent {@code entry}, or {@link Membership#NO_REPLICA}. */
-  private int findGateway(LogEntry entry) {
+  int findGateway(LogEntry entry) {
     CommandBatch batch = entry.getBatch();
     int gateway = batch == null ? Membership.NO_REPLICA : batch.getOrigin().gateway();
     return gateway >= 0 && gateway < context.getReplicaCount() ? gateway : Membership.NO_REPLICA;

@@ -2,6 +2,7 @@ package io.sunlog.core.consensus.replication;
 
 import io.sunlog.core.execution.Snapshotter;
 import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -36,6 +37,7 @@ public final class Replicator {
   private final Snapshotter snapshotter;
   private final Pacing pacing;
   private final AppendSender appendSender;
+  private final CommitOfferer offerer;
   private final long term;
   private final TermConfirmer termConfirmer;
   private final long takeoverIndex;
@@ -70,8 +72,10 @@ public final class Replicator {
                 context, replica, local.peers().getBootId(replica), estimateNextIndex(replica)));
       }
     }
+    offerer = new CommitOfferer(local, pacing, recovery.getOwnEntries(), followers);
     appendSender =
-        new AppendSender(context, local, pacing, followers, takeoverIndex, this::isLeading);
+        new AppendSender(
+            context, local, pacing, offerer, followers, takeoverIndex, this::isLeading);
   }
 
   public long getTerm() {
@@ -244,7 +248,7 @@ public final class Replicator {
   }
 
   public void advanceTime() {
-    pacing.updateIntervals(follower -> getProgress(follower).getsNewEntries());
+    pacing.updateIntervals(follower -> getProgress(follower).getsNewEntries(), offerer.getOffer());
     if (!sinceHeartbeat.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       return;
     }
@@ -273,6 +277,31 @@ public final class Replicator {
     if (isEstablished()) {
       local.terms().observeCommitIndex(log.getCommitIndex());
     }
+  }
+
+  /**
+   * Lets distant gateways commit the entries that lack only a third fsync. Reads must wait for
+   * those entries, which would cancel the gain of {@code leasesEnabled}.
+   */
+  public void advanceOffer(boolean leasesEnabled) {
+    if (!leasesEnabled
+        && pacing.isOfferFaster()
+        && isLeading()
+        && isEstablished()
+        && recovery.isVoter()
+        && log.getQuorums().replicationQuorum() == CommitOffer.REPLICATION_QUORUM
+        && log.isConfigurationCommitted()
+        && getWitnesses().allowsCommit()
+        && bootIdConflicts.findDisputedFollowers(log.getCommitIndex()) == ReplicaSets.EMPTY) {
+      offerer.advanceOffer();
+    } else {
+      offerer.suspendOffers();
+    }
+  }
+
+  /** Returns the last index that any replica can have committed in this leadership. */
+  public long getReadIndex() {
+    return Math.max(log.getCommitIndex(), offerer.getHighestOfferedIndex());
   }
 
   /**

@@ -173,6 +173,7 @@ public sealed interface Message {
    * @param replyRequested whether to reply even if the follower's durable index does not advance
    * @param quorumReaders see {@link Plan#quorumReaders}
    * @param relayRecipients the set of replicas to which the receiver passes this append on
+   * @param offer the entries that a gateway may commit by itself
    */
   record Append(
       long term,
@@ -183,9 +184,10 @@ public sealed interface Message {
       List<LogEntry> entries,
       long commitIndex,
       int quorumReaders,
-      int relayRecipients)
+      int relayRecipients,
+      CommitOffer offer)
       implements Message {
-    /** Creates an append that is not passed on. */
+    /** Creates an append that is not passed on, and has no offer. */
     public Append(
         long term,
         long takeoverIndex,
@@ -204,7 +206,8 @@ public sealed interface Message {
           entries,
           commitIndex,
           quorumReaders,
-          ReplicaSets.EMPTY);
+          ReplicaSets.EMPTY,
+          CommitOffer.NONE);
     }
 
     public Append withRelayRecipients(int recipients) {
@@ -217,13 +220,23 @@ public sealed interface Message {
           entries,
           commitIndex,
           quorumReaders,
-          recipients);
+          recipients,
+          offer);
     }
 
     /** Returns a copy that, like a former leader's retransmission, is not a leader's message. */
     public Append toRetransmission() {
       return new Append(
-          term, takeoverIndex, false, false, previous, entries, commitIndex, quorumReaders);
+          term,
+          takeoverIndex,
+          false,
+          false,
+          previous,
+          entries,
+          commitIndex,
+          quorumReaders,
+          ReplicaSets.EMPTY,
+          offer);
     }
   }
 
@@ -363,8 +376,8 @@ public sealed interface Message {
   /**
    * A voter's state at an instant after the round began.
    *
-   * @param leaderCommitIndex the commit index if the sender leads and has committed an entry of its
-   *     own, and {@link #NOT_LEADER} otherwise
+   * @param leaderReadIndex the last committed or offered index if the sender leads and has
+   *     committed an entry of its own, and {@link #NOT_LEADER} otherwise
    * @param readQuorum {@code r} of the newest configuration in the sender's log
    * @param termLease whether the sender holds a lease on {@code term}
    */
@@ -372,12 +385,20 @@ public sealed interface Message {
       @Wire.Fixed long gatewayBootId,
       @Wire.Signed long round,
       long term,
-      @Wire.Range(min = ProbeReply.NOT_LEADER, max = Long.MAX_VALUE) long leaderCommitIndex,
+      @Wire.Range(min = ProbeReply.NOT_LEADER, max = Long.MAX_VALUE) long leaderReadIndex,
       LogPosition lastPosition,
       int readQuorum,
       boolean termLease)
       implements ReadMessage {
     public static final long NOT_LEADER = -1;
+
+    /**
+     * Returns a leader's position for reads. A later term can replace an entry that is only
+     * offered.
+     */
+    public LogPosition getReadPosition() {
+      return new LogPosition(term, leaderReadIndex);
+    }
   }
 
   /** Asks which of the holder's grants of {@code term} the receiver can confirm. */

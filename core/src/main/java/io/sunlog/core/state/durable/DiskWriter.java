@@ -84,6 +84,11 @@ public final class DiskWriter implements LogListener {
     return durableIndex;
   }
 
+  /** Returns the last index that is fsynced or in a pending write. */
+  public long getSubmittedIndex() {
+    return submittedIndex;
+  }
+
   /** Returns the position below which this replica votes for no log, also after a power loss. */
   public LogPosition getDurablePosition() {
     LogPosition lastDurable = log.getPosition(durableIndex);

@@ -47,6 +47,9 @@ public final class PeerTable {
     /** False from a restart until the next reply. */
     boolean repliedSinceStart;
 
+    boolean startConfirmed;
+    long bootIdChangeNanos;
+
     boolean diskReliable;
 
     Peer(ReplicaContext.Stopwatch sinceReply) {
@@ -103,6 +106,8 @@ public final class PeerTable {
         || heartbeat.sentNanos() - peer.heartbeat.sentNanos() >= 0) {
       if (peer.bootId != bootId) {
         peer.repliedSinceStart = false;
+        peer.startConfirmed = false;
+        peer.bootIdChangeNanos = context.getNowNanos();
         peer.stallNanos = 0;
         peer.outageEndNanos = context.getNowNanos();
       }
@@ -122,6 +127,14 @@ public final class PeerTable {
   /** The step comes from the clock, as a reverted machine would repeat a counter's values. */
   public void recordReopenedStream() {
     streamsId += 1 + sinceStart.getElapsedNanos();
+  }
+
+  /**
+   * Returns whether {@code bootId} is the latest start of {@code peer} that has ever contacted this
+   * replica. A delayed heartbeat changes the boot id too, so a start must first answer a new one.
+   */
+  public boolean hasConfirmedStart(int peer, long bootId) {
+    return peers[peer].bootId == bootId && peers[peer].startConfirmed;
   }
 
   /** Discards all that {@code peer} has reported. */
@@ -148,6 +161,7 @@ public final class PeerTable {
     heaps.recordHeap(sender, reply.heapBytes(), reply.volumeBytes());
     peer.versions = reply.versions();
     peer.repliedSinceStart = true;
+    peer.startConfirmed |= sentNanos - peer.bootIdChangeNanos >= 0;
     peer.diskReliable = reply.disk().reliable();
     peer.leaderContactNanos = sentNanos - reply.leaderSilenceNanos();
     peer.samplesMicros[peer.nextSample] =

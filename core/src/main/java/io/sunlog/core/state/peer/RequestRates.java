@@ -1,5 +1,6 @@
 package io.sunlog.core.state.peer;
 
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.GatewayLoad;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -48,6 +49,17 @@ public final class RequestRates {
   /** Returns the larger of the shares of all writes and of all reads that reach {@code gateway}. */
   public double computeShare(int gateway) {
     return Math.max(computeShare(gateway, writesPerSecond), computeShare(gateway, readsPerSecond));
+  }
+
+  /** Returns the largest share of all writes that reaches a member of the set {@code gateways}. */
+  public double computeMaxShare(int gateways) {
+    double maxRate = 0;
+    for (int gateway = 0; gateway < loads.length; gateway++) {
+      if (ReplicaSets.contains(gateways, gateway) && isReporting.test(gateway)) {
+        maxRate = Math.max(maxRate, writesPerSecond[gateway]);
+      }
+    }
+    return maxRate == 0 ? 0 : maxRate / sumRates(writesPerSecond);
   }
 
   /**
