@@ -129,10 +129,37 @@ grant-reverts         3 1 1 4 0 REVERTS  NONE                        none
 CASES
 }
 
+# As the first list, for conditional commit. A plus sign joins two options
+list_offer_cases() {
+  sed 's/$/ sunlog.pml/' <<'CASES'
+offer-any-w         5 1 1 1 0 OFFERS+NO_READS     OFFER_UNDER_ANY_W       offeredEntryIsOnWDisks
+offer-read-index    5 2 2 2 0 OFFERS+LEADER_READS OFFER_NOT_IN_READ_INDEX readIsFresh
+offer-to-follower   5 2 2 2 0 OFFERS+NO_READS     OFFER_TO_ITS_FOLLOWER   offeredEntryIsOnWDisks
+offer-before-fsync  5 2 1 2 1 OFFERS+NO_READS     OFFER_BEFORE_FSYNC      offeredEntryIsOnWDisks
+offer-after-term    5 2 2 2 0 OFFERS+NO_READS     OFFER_OUTLASTS_TERM     committedEntryIsInLaterTerm
+offer-crash         5 2 2 2 1 OFFERS+LEADER_READS NONE                    none
+offer-handoffs      5 2 2 3 0 OFFERS+LEADER_READS NONE                    none
+offer-quorum-change 5 1 1 4 0 OFFERS+QUORUM_READS NONE                    none
+offer-quorum-reads  4 1 2 3 0 OFFERS+QUORUM_READS NONE                    none
+CASES
+  sed 's/$/ offers.pml/' <<'CASES'
+offer-not-binding   3 2 1 1 1 VICTIM=FOLLOWER OFFER_NOT_BINDING     verifiedDiskIsBound
+offer-false-revert  3 2 1 1 1 VICTIM=GATEWAY  OFFER_NOT_BINDING     intactLeaderContinues
+offer-follower-id   3 2 1 1 1 VICTIM=FOLLOWER OFFER_WITHOUT_BOOT_ID verifiedDiskIsBound
+offer-leader-id     3 2 1 1 1 VICTIM=LEADER   OFFER_WITHOUT_BOOT_ID verifiedDiskIsBound
+offer-late-start    3 2 1 1 1 VICTIM=FOLLOWER UNCONFIRMED_START     verifiedDiskIsBound
+offer-earlier-start 3 2 1 1 1 VICTIM=FOLLOWER EARLIER_START_OFFERED verifiedDiskIsBound
+offer-leader        3 2 1 1 1 VICTIM=LEADER   NONE                  none
+offer-follower      3 2 1 1 1 VICTIM=FOLLOWER NONE                  none
+offer-gateway       3 2 1 1 1 VICTIM=GATEWAY  NONE                  none
+CASES
+  echo offer-leaders-gate 4 1 2 2 0 DEFAULT GATEWAY_USES_LEADER_WITNESSES lostWritesSpanOneWindow rollback.pml
+}
+
 run_case() {
   set -euo pipefail
   local name=$1 expected=$9 actual
-  local options=("-DN=$2" "-DF=$3" "-DMAX_TERM=$4" "-DMAX_ENTRIES=$5" "-DMAX_CRASHES=$6" "-D$7" "-D$8")
+  local options=("-DN=$2" "-DF=$3" "-DMAX_TERM=$4" "-DMAX_ENTRIES=$5" "-DMAX_CRASHES=$6" "-D${7%+*}" "-D${7#*+}" "-D$8")
   mkdir -p "$output_directory/$name"
   cd "$output_directory/$name"
   cp "$model_directory"/*.pml .
@@ -160,7 +187,7 @@ run_case() {
 for program in spin gcc; do
   command -v "$program" > /dev/null || { echo "$program is not installed" >&2; exit 2; }
 done
-cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; list_identity_cases; list_grant_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
+cases=$({ list_log_cases; list_lease_cases; list_rollback_cases; list_tail_cases; list_identity_cases; list_grant_cases; list_offer_cases; } | awk -v pattern="${1:-}" '$1 ~ pattern')
 [[ -n $cases ]] || { echo "no case name matches \"${1:-}\"" >&2; exit 2; }
 if [[ -n ${OUTPUT_DIRECTORY:-} ]]; then
   output_directory=$(realpath -m "$OUTPUT_DIRECTORY")

@@ -72,6 +72,12 @@ inline replyToQuorumProbe() {
 #define ANSWERS_AS_LEADER IS_ESTABLISHED
 #endif
 
+#ifdef OFFER_NOT_IN_READ_INDEX
+#define READ_INDEX ACTOR.commitIndex
+#else
+#define READ_INDEX (offerTerm == ACTOR.term -> MAX(offerIndex, ACTOR.commitIndex) : ACTOR.commitIndex)
+#endif
+
 /* ProbeResponder.sendReply and ReadRound.getConfirmedLeaderReply, for the replies of one term. */
 inline replyToLeaderProbe() {
   addReply();
@@ -79,7 +85,7 @@ inline replyToLeaderProbe() {
   if
   :: ANSWERS_AS_LEADER && !hasLeaderReply ->
     hasLeaderReply = true;
-    replyIndex = ACTOR.commitIndex
+    replyIndex = READ_INDEX
   :: else
   fi;
   if

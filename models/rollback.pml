@@ -2,6 +2,7 @@
  * One rollback in term 1, whose leader is replica 0, and the election that follows it.
  * A log is its durable length, and w = F + 1. Time is in ticks: the witness window and the
  * interval of the disk counter are one tick each. MAX_TERM is the number of ticks.
+ * The commit index and the heartbeats are those of the replica that commits: the leader or a gateway.
  */
 #define E (N - F)
 #define WITNESS_QUORUM (F + 2)
@@ -203,7 +204,12 @@ active proctype environment() {
 end:
   do
   :: d_step { commitIndex < MAX_ENTRIES -> commitEntry() }
+#ifdef GATEWAY_USES_LEADER_WITNESSES
+  /* A gateway commits, and the witnessed heartbeats are those of a leader that never learns it. */
+  :: d_step { sentTick = now }
+#else
   :: d_step { sentTick = now; sentCommit = commitIndex }
+#endif
   :: d_step {
        now < MAX_TICK ->
        now++;

@@ -12,6 +12,13 @@
  *   ACK_BEFORE_FSYNC         a replica acknowledges entries that are not durable
  *   FETCH_OF_ANY_LOG         a replica without a leader also copies a log that is less up to date
  *
+ * OFFERS adds one conditional commit, and these switches remove its rules:
+ *   OFFER_UNDER_ANY_W        a leader also makes an offer while w exceeds 3
+ *   OFFER_NOT_IN_READ_INDEX  a probe reply has only the leader's commit index
+ *   OFFER_TO_ITS_FOLLOWER    the follower that the offer counts may add its fsync again
+ *   OFFER_BEFORE_FSYNC       a gateway counts an entry that is not durable
+ *   OFFER_OUTLASTS_TERM      a gateway uses the offer after it has entered a later term
+ *
  * Required sizes: N, F, MAX_TERM (at most 3), MAX_ENTRIES (in all terms, at most 7), MAX_CRASHES.
  * QUORUM_READS or LEADER_READS adds a reader.
  */
@@ -61,6 +68,7 @@ typedef Replica {
   unsigned handoffTerm : 2; /* The position of the handoff entry that names this start. */
   unsigned handoffIndex : 3;
   bit replied;              /* Counts in the current read round. */
+  bit countedByOffer;
   bit stalled;              /* No write becomes durable before the next crash. */
   unsigned durableTerm : 2; /* The disk's content while stalled, and 0 otherwise. */
   unsigned durableLastTerm : 2;
@@ -77,6 +85,9 @@ byte requiredTerm, requiredIndex;
 byte replyTerm, replyIndex;
 bool hasLeaderReply;
 
+/* The one offer (term 0: none yet), and the w of the leader that made it. */
+byte offerTerm, offerIndex, offerW;
+
 /* A step's parameters, which are 0 between steps. */
 byte actor, argument, chosenIndex;
 bool hasStepped;
@@ -85,6 +96,7 @@ hidden byte sortedCount, loopIndex, loopTerm, matchCount, temporary, newW, newR;
 
 /* The properties. An assertion fails under one of these names. */
 hidden byte committedEntryIsInLaterTerm, committedEntryIsDurable, indexHasOneWriter, readIsFresh;
+hidden byte offeredEntryIsOnWDisks;
 
 #define ACTOR replicas[actor]
 #define TERM_LOG(termNumber) termLogs[(termNumber) - 1]
@@ -315,6 +327,55 @@ inline appendConfiguration() {
   appendEntry(newW, newR)
 }
 
+/* ---- Conditional commit ---- */
+
+#define HOLDS_DURABLY(replica, entryTerm, index) \
+  (replica.stalled -> CONTAINS(replica.durableLastTerm, replica.durableLastIndex, entryTerm, index) \
+                    : CONTAINS(replica.lastTerm, replica.lastIndex, entryTerm, index))
+#define OFFERED_TERM TERM_LOG(offerTerm).entry[offerIndex].term
+
+#ifdef OFFER_UNDER_ANY_W
+#define ALLOWS_OFFER (LAST_ENTRY(ACTOR).w >= 3)
+#else
+#define ALLOWS_OFFER (LAST_ENTRY(ACTOR).w == 3)
+#endif
+
+#define MAY_OFFER (IS_ESTABLISHED && IS_CONFIGURATION_COMMITTED)
+
+/* CommitOfferer.advanceOffer, up to `chosenIndex`, with the fsync of the follower `argument`. */
+inline makeOffer() {
+  offerTerm = ACTOR.term;
+  offerIndex = chosenIndex;
+  offerW = LAST_ENTRY(ACTOR).w;
+  ACTOR.countedByOffer = true;
+#ifndef OFFER_TO_ITS_FOLLOWER
+  replicas[argument].countedByOffer = true
+#endif
+}
+
+#ifdef OFFER_BEFORE_FSYNC
+#define GATEWAY_HOLDS_OFFER CONTAINS(ACTOR.lastTerm, ACTOR.lastIndex, OFFERED_TERM, offerIndex)
+#else
+#define GATEWAY_HOLDS_OFFER HOLDS_DURABLY(ACTOR, OFFERED_TERM, offerIndex)
+#endif
+
+#ifdef OFFER_OUTLASTS_TERM
+#define IS_IN_OFFER_TERM (ACTOR.term >= offerTerm)
+#else
+#define IS_IN_OFFER_TERM (ACTOR.term == offerTerm)
+#endif
+
+/* ConditionalCommitter.commitOfferedEntries. The leader's own commit index stays behind. */
+inline commitOfferedEntries() {
+  TERM_LOG(offerTerm).commitIndex = offerIndex;
+  matchCount = 0;
+  for (loopIndex : 0 .. N - 1) {
+    matchCount = matchCount + HOLDS_DURABLY(replicas[loopIndex], OFFERED_TERM, offerIndex)
+  }
+  offeredEntryIsOnWDisks = matchCount >= offerW;
+  assert(offeredEntryIsOnWDisks)
+}
+
 #include "reads.pml"
 
 /* ---- Steps ---- */
@@ -374,6 +435,20 @@ inline chooseStep() {
     STEP(MAY_APPEND, startLeadership())
   :: !ACTOR.stalled && crashCount < MAX_CRASHES -> STEP(true, stallDisk())
   :: ACTOR.stalled -> STEP(MAY_RESTART, restartReplica())
+#ifdef OFFERS
+  :: offerTerm == 0 && MAY_OFFER && ALLOWS_OFFER && ACTOR.commitIndex < ACTOR.lastIndex ->
+    select (chosenIndex : ACTOR.commitIndex + 1 .. ACTOR.lastIndex);
+    select (argument : 0 .. N - 1);
+    STEP(argument != actor && replicas[argument].term == ACTOR.term &&
+         HOLDS_DURABLY(ACTOR, CURRENT_ENTRY(chosenIndex).term, chosenIndex) &&
+         HOLDS_DURABLY(replicas[argument], CURRENT_ENTRY(chosenIndex).term, chosenIndex),
+         makeOffer())
+  :: offerTerm > 0 && TERM_LOG(offerTerm).commitIndex < offerIndex ->
+    STEP(!ACTOR.countedByOffer && IS_IN_OFFER_TERM && GATEWAY_HOLDS_OFFER, commitOfferedEntries())
+  /* The gateway's acknowledgement arrives. */
+  :: IS_ESTABLISHED && ACTOR.commitIndex < TERM_LOG(ACTOR.term).commitIndex ->
+    STEP(true, ACTOR.commitIndex = TERM_LOG(ACTOR.term).commitIndex)
+#endif
 #ifdef QUORUM_READS
   :: STEP(true, replyToQuorumProbe())
 #endif

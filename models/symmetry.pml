@@ -7,7 +7,7 @@
   (x.term << 22 | x.role << 20 | x.lastTerm << 18 | x.lastIndex << 15 | x.voteCount << 12 \
    | x.takeoverIndex << 9 | x.commitIndex << 6 | x.handoffTerm << 4 | x.handoffIndex << 1 \
    | x.replied)
-#define SECOND_KEY(x) (x.durableTerm << 5 | x.durableLastTerm << 3 | x.durableLastIndex)
+#define SECOND_KEY(x) (x.countedByOffer << 7 | x.durableTerm << 5 | x.durableLastTerm << 3 | x.durableLastIndex)
 #define IS_AFTER(x, y) \
   (FIRST_KEY(x) > FIRST_KEY(y) || FIRST_KEY(x) == FIRST_KEY(y) && SECOND_KEY(x) > SECOND_KEY(y))
 #define SWAP(field) \
@@ -36,6 +36,10 @@ inline clearDeadFields() {
     :: else
     fi
   }
+  for (loopIndex : 0 .. N - 1) {
+    replicas[loopIndex].countedByOffer =
+        replicas[loopIndex].countedByOffer && TERM_LOG(offerTerm).commitIndex < offerIndex
+  }
   /* Acknowledgements matter only above the commit index, while the term can have a leader. */
   for (loopTerm : 1 .. MAX_TERM) {
     matchCount = 0;
@@ -57,7 +61,7 @@ inline normalizeState() {
     :: loopIndex > 0 && IS_AFTER(replicas[loopIndex - 1], replicas[loopIndex]) ->
       SWAP(term); SWAP(lastTerm); SWAP(lastIndex); SWAP(role); SWAP(voteCount);
       SWAP(takeoverIndex); SWAP(commitIndex); SWAP(handoffTerm); SWAP(handoffIndex);
-      SWAP(replied); SWAP(stalled);
+      SWAP(replied); SWAP(stalled); SWAP(countedByOffer);
       SWAP(durableTerm); SWAP(durableLastTerm); SWAP(durableLastIndex);
       loopIndex--
     :: else -> break
