@@ -1,6 +1,6 @@
 package io.sunlog.simulator.scenario;
 
-import static io.sunlog.api.v1.SeatState.SEAT_STATE_AVAILABLE;
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
@@ -8,6 +8,7 @@ import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.message.CommitOffer;
@@ -116,7 +117,7 @@ class ConditionalCommitTest extends RollbackScenario {
 
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
 
-    assertThat(awaitSeatState(read)).isEqualTo(SEAT_STATE_AVAILABLE);
+    assertThat(awaitSeatState(read)).isEqualTo(SEAT_STATE_FREE);
     healAndCheckHistory();
   }
 
@@ -252,6 +253,43 @@ class ConditionalCommitTest extends RollbackScenario {
     assertThat(((HeartbeatReply) replies.getFirst().message()).disk().lastPosition().index())
         .isEqualTo(saleIndex);
     assertSaleSurvives();
+  }
+
+  @ParameterizedTest(name = "the snapshot has the entry: {0}")
+  @ValueSource(booleans = {false, true})
+  void revertedLeaderThatHasForgottenItsOfferAnswersNoStaleRead(boolean snapshotHasEntry) {
+    // Equal seeds give equal runs, so a first cluster that stops early holds the snapshot.
+    startSale(snapshotHasEntry);
+    SimulatedReplica snapshot = getReplica(TOKYO_1);
+    Call order = startSale(snapshotHasEntry);
+    network.releaseAllRules();
+    holdThirdAcknowledgements();
+    awaitOk(order);
+    cluster.awaitCondition("an idle disk", getReplica(TOKYO_1)::isDiskIdle);
+    getReplica(TOKYO_1).revertMachine(snapshot, false);
+    network.dropMessages(isFrom(GATEWAY));
+    network.reopenStreams(TOKYO_1);
+    getReplica(TOKYO_1).expectFailure();
+
+    List<Call> reads = pollSeat(TOKYO_1);
+    cluster.runFor(ofSeconds(1));
+    stopLoad();
+
+    assertThat(reads.stream().filter(Call::isOk))
+        .allMatch(read -> read.getResponse().getSeat().getState() == SEAT_STATE_SOLD);
+    assertThat(getReplica(TOKYO_1).getStopReason()).contains("reverted with its memory");
+    assertSaleSurvives();
+  }
+
+  private Call startSale(boolean awaitsEntry) {
+    startCluster();
+    network.holdMessages(hasType(AppendAccepted.class));
+    long lastIndex = cluster.getStatus(TOKYO_1).lastIndex();
+    Call order = submitOrder(GATEWAY, SEAT);
+    cluster.runFor(ofMillis(awaitsEntry ? 80 : 10));
+    cluster.awaitCondition("an idle disk", getReplica(TOKYO_1)::isDiskIdle);
+    assertThat(cluster.getStatus(TOKYO_1).lastIndex() > lastIndex).isEqualTo(awaitsEntry);
+    return order;
   }
 
   private List<Envelope> recordOffers() {
