@@ -12,10 +12,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.message.CommitOffer;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.Append;
 import io.sunlog.core.model.message.Message.AppendAccepted;
 import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.model.message.Message.HeartbeatReply;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
@@ -81,6 +83,39 @@ class ConditionalCommitTest extends RollbackScenario {
 
     assertThat(sellSeat(GATEWAY, SEAT).getLatency()).isBetween(ofMillis(180), ofMillis(195));
     healAndCheckHistory();
+  }
+
+  @Test
+  void leaderWithAHungDiskMakesNoOffer() {
+    startCluster();
+    List<Envelope> offers = recordOffers();
+    getReplica(TOKYO_1).hangDisk();
+
+    sellSeat(SEOUL, SEAT);
+
+    assertThat(offers).isEmpty();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void gatewayInALaterTermIgnoresTheOffer() {
+    startCluster();
+    long laterTerm = cluster.getStatus(GATEWAY).term() + 1;
+    getReplica(GATEWAY).slowDisk(ofMillis(300));
+    withholdEntriesFromNonHolders();
+    List<Envelope> offers = recordOffers();
+    Call order = submitOrder(GATEWAY, SEAT);
+    cluster.awaitCondition("an offer", () -> !offers.isEmpty());
+    cluster.runFor(ofMillis(80));
+
+    network.dropMessages(isFrom(GATEWAY));
+    network.dropMessages(isTo(GATEWAY).negate().and(isFrom(VIRGINIA_2)));
+    network.rewriteMessagesFrom(
+        ReplicaSets.of(VIRGINIA_2), _ -> new Message.CatchUpReply(laterTerm, 0));
+    cluster.runFor(ofMillis(600));
+
+    assertThat(cluster.getStatus(GATEWAY).term()).isEqualTo(laterTerm);
+    assertThat(order.isDone()).isFalse();
   }
 
   @ParameterizedTest

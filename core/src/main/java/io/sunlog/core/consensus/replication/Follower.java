@@ -191,7 +191,7 @@ public final class Follower {
   /** Commits the entries for which this replica's fsync completes the leader's offer. */
   public void commitOfferedEntries() {
     if (matchedTerm == terms.getTerm()) {
-      committer.commitOfferedEntries(Math.min(matchedIndex, disk.getDurableIndex()));
+      committer.commitOfferedEntries(getMatchedDurableIndex());
     }
   }
 
@@ -200,7 +200,7 @@ public final class Follower {
     if (matchedTerm != terms.getTerm()) {
       return;
     }
-    long durableIndex = Math.min(matchedIndex, disk.getDurableIndex());
+    long durableIndex = getMatchedDurableIndex();
     // After a takeover, the predecessor needs this replica to commit its entries in flight.
     int leader = terms.getLeader() == context.getSelf() ? followedLeader : terms.getLeader();
     if (leader != Membership.NO_REPLICA
@@ -232,6 +232,10 @@ public final class Follower {
     return revertDetector.mayHaveForkedLog()
         ? Math.max(matchedIndex, log.getCommitIndex())
         : log.getLastIndex();
+  }
+
+  private long getMatchedDurableIndex() {
+    return Math.min(matchedIndex, disk.getDurableIndex());
   }
 
   private List<Long> getKnownBootIds() {
