@@ -86,6 +86,20 @@ class ConditionalCommitTest extends RollbackScenario {
   }
 
   @Test
+  void slowDiskOfTheDecidingFollowerDelaysNoRead() {
+    startCluster();
+    getReplica(SEOUL).slowDisk(ofMillis(100));
+    startRecordLoad(GATEWAY, ofMillis(10), 100);
+    cluster.runFor(ofSeconds(1));
+
+    List<Call> reads = pollSeat(TOKYO_1);
+    cluster.runFor(ofMillis(300));
+    stopLoad();
+
+    assertThat(reads).allMatch(read -> awaitOk(read).getLatency().toMillis() < 40);
+  }
+
+  @Test
   void leaderWithAHungDiskMakesNoOffer() {
     startCluster();
     List<Envelope> offers = recordOffers();

@@ -225,9 +225,7 @@ public final class Pacing {
         peers.getLongestRoundTripNanos(
             peers.findNearestPeers(
                 local.log().getQuorums().replicationQuorum() - 1, keepsUp.and(peers::isHealthy)));
-    long nearestNanos =
-        peers.getLongestRoundTripNanos(peers.findNearestPeers(1, keepsUp.and(peers::isHealthy)));
-    offerFaster = decidingNanos - nearestNanos >= CommitOffer.MIN_GAIN_MICROS * 1000L;
+    offerFaster = computeOfferGainNanos(keepsUp) >= CommitOffer.MIN_GAIN_MICROS * 1000L;
     long offerIntervalNanos = computeOfferIntervalNanos(peers, offer);
     long loadNanos = peers.getRequestRates().computeLoadIntervalNanos() / 3;
     decidingInterval =
@@ -248,6 +246,23 @@ public final class Pacing {
       }
       gatewayIntervals[replica] = computeGatewayIntervalNanos(peers, replica, roundTripNanos);
     }
+  }
+
+  /**
+   * Returns how much nearer the nearest voter is than the next. It is 0 if either lags: they
+   * confirm this region's reads, which would then wait for the commit of each offer.
+   */
+  private long computeOfferGainNanos(IntPredicate keepsUp) {
+    PeerTable peers = local.peers();
+    long maxSyncMicros = local.disk().getSyncMicros() + Timeouts.MAX_BATCH_INTERVAL_NANOS / 1000;
+    IntPredicate syncsInTime =
+        peer -> peers.isConnected(peer, heartbeat -> heartbeat.syncMicros() <= maxSyncMicros);
+    int nearest = peers.findNearestPeers(2, peers::isConnectedVoter);
+    if (nearest != peers.findNearestPeers(2, keepsUp.and(peers::isHealthy).and(syncsInTime))) {
+      return 0;
+    }
+    return peers.getLongestRoundTripNanos(nearest)
+        - peers.getLongestRoundTripNanos(peers.findNearestPeers(1, peers::isConnectedVoter));
   }
 
   List<LogEntry> getEntriesAfter(long index, long lastIndex) {
