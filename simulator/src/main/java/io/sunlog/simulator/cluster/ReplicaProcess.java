@@ -442,6 +442,7 @@ final class ReplicaProcess implements Effects {
         host.isQueueHung(DiskRequest.Queue.LOG) ? null : replica.takeCommitPosition();
     try {
       if (position != null) {
+        monitor.observeStoredCommit(position);
         storage.recordCommitPosition(position);
       }
     } catch (IOException failure) {

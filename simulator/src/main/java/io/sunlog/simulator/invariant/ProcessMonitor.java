@@ -107,6 +107,11 @@ public final class ProcessMonitor {
     quorumsBeforeFlush = last.quorums;
   }
 
+  /** A later start applies this commit, possibly without the configuration that allowed it. */
+  public void observeStoredCommit(LogPosition position) {
+    logs.observeCommit(logs.getNode(position), position.index(), quorumsBeforeFlush);
+  }
+
   public void observeReceivedMessage(int sender, long senderBootId, Message message) {
     leases.observeReceivedMessage(message);
     promotion.observeReceivedMessage(sender, senderBootId, message);
