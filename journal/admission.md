@@ -47,6 +47,8 @@ On real processes the gateway's rule was not enough, because the queue was in th
 | Unary gRPC | 5,000 | 15,000 | 0 | 4,500 |
 | A plain gRPC stub | 5,000 | 15,000 | 0 | 0 to 3,200, and none for 5 s afterwards |
 
+The earlier code answered 0 in that stream run. After an outage of 5 s at 30,000 a second, it answered nothing in the 9 s observed; now the second second has the full rate.
+
 The stub is a miss. Its calls wait in its own queue and in the socket until they have nearly expired, and refusing a unary call costs about as much as answering it.
 
 ## Other faults
@@ -54,7 +56,7 @@ The stub is a miss. Its calls wait in its own queue and in the socket until they
 |---|---|
 | HANG-62 | A session remembers the sequences that had not arrived when a later result was dropped. It forgets those below one that it answers as expired, since a caller may then replace its id. Logs before protocol 4 keep the old rule |
 | HANG-64 | The reserve is for each client and kind, and lies beyond the fixed bounds |
-| HANG-73 | A probe of 32 KiB on the second connection measures the uplink. Progress messages from the replica would have needed a change of all three interfaces |
+| HANG-73 | A probe of 32 KiB on the second connection measures the uplink. Progress messages from the replica would have needed a change of all three interfaces. HTTP still waits for 80% of the timeout: a replica refuses a GET at the first byte of its body, so padding measures nothing |
 | HANG-27 | The case of the name varies each second, which misses the JVM's cache. Its reader of `jdk.net.hosts.file` rejects other spellings, so that file is read directly |
 | A load balancer | The client finds a ready replica on a new connection before it leaves the old one. Reconnecting blindly would fail pinned calls and move every attempt during an election |
 | A full pipe | `serve` replaces standard error with a bounded queue. An asynchronous appender would have missed uncaught exceptions and the final error message |

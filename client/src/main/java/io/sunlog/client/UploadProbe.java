@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Connection;
@@ -24,7 +25,7 @@ final class UploadProbe implements Connection.Listener {
   private static final long MEASUREMENT_RETENTION_NANOS = MILLISECONDS.toNanos(5_000);
   private static final int PADDING_BYTES = 32 << 10;
 
-  /** A replica ignores this field, which {@code GetStatusRequest} does not declare. */
+  /** {@code GetStatusRequest} lacks this field. A replica reads it, even if it then refuses it. */
   private static final int PADDING_FIELD_NUMBER = 2047;
 
   private static final Request PADDED_PROBE = createPaddedProbe();
@@ -107,7 +108,7 @@ final class UploadProbe implements Connection.Listener {
   @Override
   public void onResponse(long requestId, Response response) {
     outstanding = false;
-    if (padded && response.hasStatus()) {
+    if (padded && response.getOutcome() != Outcome.OUTCOME_UNKNOWN) {
       measurementNanos = dispatcher.readClock();
       nanosPerByte = (double) (measurementNanos - requestNanos) / PADDING_BYTES;
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts a request to HTTP: the fields outside its path form a query or a JSON body. */
 final class HttpRequestWriter {
   private static final JsonFactory JSON_FACTORY = new JsonFactory();
+  private static final byte[] EMPTY_BODY = {};
 
   private HttpRequestWriter() {}
 
@@ -61,10 +62,8 @@ final class HttpRequestWriter {
     if (credentials != null) {
       head.append("\r\nauthorization: ").append(credentials.getAuthorization());
     }
-    // The padding of a probe, which measures the uplink, is a body that the replica ignores.
-    byte[] body =
-        hasBody ? encodeBody(fields) : request.getGetStatus().getUnknownFields().toByteArray();
-    if (body.length > 0) {
+    byte[] body = hasBody ? encodeBody(fields) : EMPTY_BODY;
+    if (hasBody) {
       head.append("\r\ncontent-type: application/json\r\ncontent-length: ").append(body.length);
     }
     byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(UTF_8);
