@@ -41,3 +41,10 @@ The leader now passes a disconnected replica only when the records after its fee
 
 If every replica that has applied a record has under 5% of its volume free, and all replicas with room lag, the record fits nowhere. Either writes wait for a replica that may never return, or the record is deleted.
 Writes go on. Reads report the gap with the next index, and the records before it stay (`RetentionTest.recordsThatFitOnNoVolumeAreReportedAsAGap`).
+
+## Expired records that return
+
+Seed 919 then reported a compacted index that another replica stored. All five replicas had equal limits, and four had evicted those records as expired.
+The fifth was being rebuilt, and attached them from its damaged directory just before the read. The others serve them after its next heartbeat.
+
+No retained record was involved, and no replica can know of a copy before it is reported. For an index beyond the guaranteed retention, the monitor now reads once more after 1 s, and applies the same rule. Other indexes get no second read.

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 public final class FeedCheck {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration REPORT_DELAY = Duration.ofSeconds(1);
   private static final int PAGE_BYTES = 32 << 10;
 
   private final SimulatedCluster cluster;
@@ -58,9 +59,14 @@ public final class FeedCheck {
     int slot = 0;
     while (slot < expectedRecords.size()) {
       long fromIndex = expectedRecords.get(slot).entry().getIndex();
-      FeedRead read = replica.readFeed(fromIndex, expectedRecords.size() - slot, PAGE_BYTES);
-      cluster.awaitCondition("a feed read", read::isDone);
-      FeedReadResult page = read.getPage();
+      FeedReadResult page = readPage(replica, slot);
+      if (page instanceof FeedReadResult.Compacted
+          && !mayBeCompacted(replica, fromIndex)
+          && mayHaveExpired(fromIndex)) {
+        // A rebuilt replica has just attached expired records, which its next heartbeat reports.
+        cluster.runFor(REPORT_DELAY);
+        page = readPage(replica, slot);
+      }
       if (page instanceof FeedReadResult.Compacted && mayBeCompacted(replica, fromIndex)) {
         slot++;
       } else if (page.records().isEmpty() || fromIndex < retentionIndex) {
@@ -77,6 +83,13 @@ public final class FeedCheck {
         }
       }
     }
+  }
+
+  private FeedReadResult readPage(SimulatedReplica replica, int slot) {
+    long fromIndex = expectedRecords.get(slot).entry().getIndex();
+    FeedRead read = replica.readFeed(fromIndex, expectedRecords.size() - slot, PAGE_BYTES);
+    cluster.awaitCondition("a feed read", read::isDone);
+    return read.getPage();
   }
 
   /** Size limits and destroyed disks can delete every copy of an index that is still retained. */
