@@ -115,8 +115,9 @@ final class SaleTracker {
     }
     List<Sale> updated = new ArrayList<>();
     for (int region = 0; region < loads.length; region++) {
+      Sale previous = findCandidate(region);
       updated.add(
-          findCandidate(region) instanceof Sale previous
+          previous != null
               ? previous.advanceTime(elapsedSeconds, loads[region])
               : Sale.createNew(region, loads[region]));
     }
@@ -130,7 +131,7 @@ final class SaleTracker {
   }
 
   boolean hasSale(int region) {
-    return findCandidate(region) instanceof Sale sale && sale.open();
+    return getSales().stream().anyMatch(sale -> sale.region() == region);
   }
 
   /** Returns whether a sale may be about to open or to close, which would make a move obsolete. */
