@@ -55,6 +55,12 @@ Real processes ran with offers switched on and off every 10 s. All nine replicas
 
 That suggests 2 to 3% more CPU time, but saturated cores hide part of any difference. The main job's full rate was not measured.
 
+## The controller
+
+The first formula predicted conditional commits everywhere, plus 6 ms of batching. A move to a lone sale then gained so little that it came late in the controller's own simulation:
+after 2.8 s instead of under 2 s in the main job, and 1.5 instead of under 0.8 s in a surge. A lone sale's p99 needs the leader within 2.7 s.
+So only the slowest of several sales uses the new formula. The predictions in `controller explain` are otherwise up to one commit too high for distant regions.
+
 ## Costs in availability
 
 Writes lose nothing, as the leader's commit still follows. A leader read waits for an offered entry, so it waits for the next leader if that entry cannot be committed.

@@ -1,5 +1,6 @@
 package io.sunlog.controller;
 
+import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.GrantRequest;
@@ -28,6 +29,8 @@ final class LatencyModel {
 
   private final Membership membership;
   private final ReadStrategy leaderReadStrategy;
+  private final boolean offersEnabled;
+  private final double[] syncTimes;
   private final double[][] roundTrips;
 
   /** For each replica, the ascending times at which replies to its probe arrive. */
@@ -45,6 +48,8 @@ final class LatencyModel {
     leaderReadStrategy = observation.policy().getLeaderReadStrategy(membership);
     int count = membership.getReplicaCount();
     List<ReplicaObservation> replicas = observation.replicas();
+    offersEnabled = !observation.policy().leasesEnabled();
+    syncTimes = replicas.stream().mapToDouble(replica -> replica.syncMicros() / 1000.0).toArray();
     roundTrips = new double[count][count];
     replyTimes = new double[count][count];
     acknowledgementTimes = new double[count][count];
@@ -57,7 +62,7 @@ final class LatencyModel {
         roundTrips[source][target] = source == target ? 0 : roundTrip;
         double reply = receiver.healthy() ? roundTrips[source][target] : UNREACHABLE_MS;
         replyTimes[source][target] = reply;
-        acknowledgementTimes[source][target] = reply + receiver.syncMicros() / 1000.0;
+        acknowledgementTimes[source][target] = reply + syncTimes[target];
       }
       Arrays.sort(replyTimes[source]);
       Arrays.sort(acknowledgementTimes[source]);
@@ -74,6 +79,17 @@ final class LatencyModel {
 
   double predictWrite(int gateway, int leader, int replicationQuorum) {
     return roundTrips[gateway][leader] + predictCommit(leader, replicationQuorum);
+  }
+
+  /** As {@link #predictWrite}, but a gateway other than the first two holders may commit it. */
+  double predictConditionalWrite(int gateway, int leader, int replicationQuorum) {
+    double writeMs = predictWrite(gateway, leader, replicationQuorum);
+    if (!offersEnabled || replicationQuorum != CommitOffer.REPLICATION_QUORUM) {
+      return writeMs;
+    }
+    double offerMs = predictCommit(leader, replicationQuorum - 1);
+    double gatewayMs = roundTrips[gateway][leader] + syncTimes[gateway];
+    return gatewayMs <= offerMs ? writeMs : Math.min(writeMs, gatewayMs + offerMs);
   }
 
   /** Returns the share of the reads of {@code gateway} that may use a lease. */

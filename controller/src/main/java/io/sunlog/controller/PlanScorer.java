@@ -110,11 +110,18 @@ final class PlanScorer {
     return slowestMs;
   }
 
-  /** Returns the mean latency of the writes at the gateways of the sale's home. */
+  /**
+   * Returns the mean latency of the writes at the gateways of the sale's home. Conditional commit
+   * counts only for overlapping sales: it would delay the leader's move to a lone one. See
+   * journal/conditional-commit.md.
+   */
   private double predictSale(Sale sale, int leader, int quorum) {
     double[] writeMs = new double[gatewayWeights.length];
     for (int gateway = 0; gateway < writeMs.length; gateway++) {
-      writeMs[gateway] = latencies.predictWrite(gateway, leader, quorum);
+      writeMs[gateway] =
+          sales.size() > 1
+              ? latencies.predictConditionalWrite(gateway, leader, quorum)
+              : latencies.predictWrite(gateway, leader, quorum);
     }
     return regions.computeMean(sale.region(), writeMs, gatewayWeights);
   }

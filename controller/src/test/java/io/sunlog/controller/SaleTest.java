@@ -277,12 +277,14 @@ final class SaleTest {
 
   private double computeSlowestWrite(Map<String, Double> saleShares, int leader) {
     double[] roundTrips = network.roundTripMs()[leader];
-    return Arrays.stream(roundTrips).sorted().toArray()[2]
-        + IntStream.range(0, roundTrips.length)
-            .filter(gateway -> saleShares.containsKey(network.membership().getRegion(gateway)))
-            .mapToDouble(gateway -> roundTrips[gateway])
-            .max()
-            .orElseThrow();
+    double[] sorted = Arrays.stream(roundTrips).sorted().toArray();
+    // The leader and its nearest follower wait for the third copy, and other gateways make it.
+    return IntStream.range(0, roundTrips.length)
+        .filter(gateway -> saleShares.containsKey(network.membership().getRegion(gateway)))
+        .mapToDouble(
+            gateway -> roundTrips[gateway] + sorted[roundTrips[gateway] <= sorted[1] ? 2 : 1])
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the moves in 25 s, in which {@code region} sends 80% of the demand, all in bursts. */

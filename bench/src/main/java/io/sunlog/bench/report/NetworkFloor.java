@@ -34,8 +34,25 @@ public final class NetworkFloor {
   /** Returns the lowest floor that any one leader gives the slowest of {@code clientRegions}. */
   static double getSharedMillis(Topology topology, List<String> clientRegions) {
     int quorum = OutageCalculator.getToleratedFailureCount(topology.replicas().size()) + 1;
-    return getSlowestMillis(
-        topology, clientRegions, findBestLeader(topology, clientRegions, quorum), quorum);
+    return topology.getReplicaIds().stream()
+        .mapToDouble(
+            leader ->
+                clientRegions.stream()
+                    .mapToDouble(region -> getConditionalMillis(topology, region, leader, quorum))
+                    .max()
+                    .orElseThrow())
+        .min()
+        .orElseThrow();
+  }
+
+  /** With {@code w = 3}, a gateway beyond the leader's nearest follower makes the third copy. */
+  private static double getConditionalMillis(
+      Topology topology, String clientRegion, String leader, int replicationQuorum) {
+    double roundTripMs = topology.getRttMs(clientRegion, topology.getRegion(leader));
+    double twoCopiesMs = getMillis(topology, clientRegion, leader, Math.min(2, replicationQuorum));
+    return replicationQuorum == 3 && roundTripMs > twoCopiesMs - roundTripMs
+        ? twoCopiesMs
+        : getMillis(topology, clientRegion, leader, replicationQuorum);
   }
 
   /** Returns the leader that gives the slowest of {@code clientRegions} the lowest floor. */

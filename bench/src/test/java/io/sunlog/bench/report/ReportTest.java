@@ -151,7 +151,7 @@ class ReportTest {
         .containsExactly(null, 33.0, 21.0, 77.0);
     Topology topology = Topology.load(Path.of("../topologies/paired.yaml"));
     List<String> saleRegions = List.of("tokyo", "frankfurt");
-    assertThat(NetworkFloor.getSharedMillis(topology, saleRegions)).isEqualTo(148 + 76);
+    assertThat(NetworkFloor.getSharedMillis(topology, saleRegions)).isEqualTo(148 + 1);
     assertThat(NetworkFloor.findBestLeader(topology, List.of("frankfurt"), 5))
         .startsWith("frankfurt");
   }
