@@ -59,7 +59,7 @@ Both runs were linearizable, and void as latency measurements.
 |---|---|
 | Write p99 within 2 ms, CPU time within 10% | Missed. Without a round trip, the commit is faster than the load, so a write to a large old event stalls execution |
 | An old order in 10 ms at p99 | Missed: 38 ms. A process that only loads took 3.5 to 5 ms at the median and 6 to 11 ms at p99 for 60,000 seats, once warm |
-| A restart in 4 s | Missed: about 6 s at every size. At 240 million seats the inventory takes 76 ms of it, and a million sessions 1.6 s |
+| A restart in 4 s | Missed: about 6 s at every size. At 240 million seats the inventory takes 76 ms of it, and a million sessions 1.6 s. With 100 sessions and 1.2 million seats it took 3.3 s |
 
 A large load is 4 ms of CPU time: hashing buyers, setting owners and sorting the buyer index. Nothing in its profile exceeds 6%, so the next step is not to derive them:
 an order by id needs only its page. The old events of the measurement are chosen by seat, so half of them are large.
@@ -70,5 +70,6 @@ measured with closings of old events and records. The model counts 8 bytes for e
 ## Wrong guesses
 - A start was meant to read no event. Its 64 KiB buffer read past the sessions into the first events, so damage there discarded the whole snapshot. A failed read is now repeated block by block.
 - The repair waited 500 ms after any request, also a successful one. In a simulated run the peers saved their next snapshots in that time, and the replica had to be rebuilt. Only a failed round waits now.
+- Saving a snapshot cleared the request for one. With eight bits flipped under a running replica, every answer was right and the slowest took 107 ms, but the repairs that followed a capture stayed in memory, and a restart fetched them again. The request now outlasts an earlier capture.
 - A snapshot that is installed need not replace the state, if the replica has applied more meanwhile. The old rule then deleted the files from which the state was paged. `PagedInstallTest` covers it.
 - Merging every file under 1/512 of the state into each new snapshot would copy 34 MB on average at 35 GB. Small files now merge as a binary counter carries.

@@ -49,7 +49,7 @@ final class EventStore {
   private final ExpirySchedule schedule = new ExpirySchedule();
   private final EventTotals totals = new EventTotals();
 
-  /** Only the owner uses it. */
+  /** Only the owner changes it, under the lock. */
   private long captureCount;
 
   private Catalog catalog = Catalog.EMPTY;
@@ -61,6 +61,9 @@ final class EventStore {
 
   private final Set<String> damagedIds = new TreeSet<>();
   private long unsavedBytes;
+
+  /** The captures up to this number lack the latest repair. */
+  private long repairCaptureCount;
 
   // Threads read these without the lock.
   private volatile long limitBytes = Long.MAX_VALUE;
@@ -155,7 +158,8 @@ final class EventStore {
     for (EventSlot slot : changedSlots.values()) {
       changes.add(new InventoryCapture.Change(slot.eventId, slot.image));
     }
-    InventoryCapture capture = new InventoryCapture(this, appliedIndex, catalog, changes);
+    InventoryCapture capture =
+        new InventoryCapture(this, captureCount, appliedIndex, catalog, changes);
     return paging ? capture : Snapshot.concatenateParts(capture::getParts);
   }
 
@@ -169,6 +173,7 @@ final class EventStore {
 
   /** Switches from {@code previous} to the stored snapshot that applies {@code changes} to it. */
   void switchCatalog(
+      long captureNumber,
       Catalog previous,
       List<InventoryCapture.Change> changes,
       List<CatalogPage> pages,
@@ -191,7 +196,7 @@ final class EventStore {
       }
       kept = new ArrayList<>(slots.values());
       unsavedBytes = 0;
-      snapshotNeeded = false;
+      snapshotNeeded = captureNumber <= repairCaptureCount;
     }
     kept.forEach(this::locateStoredParts);
   }
@@ -469,6 +474,7 @@ final class EventStore {
   private void finishRepair(String eventId) {
     damagedIds.remove(eventId);
     hasDamage = !damagedIds.isEmpty();
+    repairCaptureCount = captureCount;
     snapshotNeeded = true;
   }
 

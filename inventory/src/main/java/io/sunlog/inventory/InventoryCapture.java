@@ -27,6 +27,7 @@ final class InventoryCapture implements PagedSnapshot {
   record Change(String eventId, @Nullable EventImage image) {}
 
   private final EventStore store;
+  private final long captureNumber;
   private final long appliedIndex;
   private final Catalog previous;
   private final List<Change> changes;
@@ -39,8 +40,14 @@ final class InventoryCapture implements PagedSnapshot {
   private long rangeStart;
   private long rangeEnd;
 
-  InventoryCapture(EventStore store, long appliedIndex, Catalog previous, List<Change> changes) {
+  InventoryCapture(
+      EventStore store,
+      long captureNumber,
+      long appliedIndex,
+      Catalog previous,
+      List<Change> changes) {
     this.store = store;
+    this.captureNumber = captureNumber;
     this.appliedIndex = appliedIndex;
     this.previous = previous;
     this.changes = changes;
@@ -76,7 +83,11 @@ final class InventoryCapture implements PagedSnapshot {
     long eventBytes = pages.stream().mapToLong(CatalogPage::getEventBytes).sum();
     long endOffset = content.getLength() - Long.BYTES - countCatalogBytes() - END_BYTES;
     store.switchCatalog(
-        previous, changes, pages, content.sliceRange(endOffset - eventBytes, eventBytes));
+        captureNumber,
+        previous,
+        changes,
+        pages,
+        content.sliceRange(endOffset - eventBytes, eventBytes));
   }
 
   private long countCatalogBytes() {

@@ -291,6 +291,25 @@ class PagedInventoryTest implements SnapshotReader {
   }
 
   @Test
+  void repairAfterACaptureRequestsAnotherSnapshot() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    disk.flipBit(FIRST_DATA_FILE, 5000, 0);
+    applyCommand(new Command.AppendRecord(new byte[1]));
+    Snapshot capture = inventory.captureSnapshot();
+    long index = log.size();
+    assertThatThrownBy(() -> writeSnapshot(capture)).isInstanceOf(IOException.class);
+    applyCommand(new Command.AppendRecord(new byte[1]));
+
+    saveSnapshot(index, capture);
+
+    assertThat(pager.needsSnapshot()).isTrue();
+    saveSnapshot();
+    assertThat(disk.listFiles()).doesNotContain(FIRST_DATA_FILE);
+  }
+
+  @Test
   void damagedCatalogIsDamageOfTheDirectory() throws IOException {
     startReplica(disk);
     fillEvents(30);
