@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Kills all replicas under load, recovers from one disk, and kills replicas during that recovery.
 
-Every write that the survivor held must keep its effect, and no id may name another seat.
+Every write that the survivor held must keep its effect and its id, and no id may name another seat.
 Usage: check_interrupted_recoveries.py [SEED [ROUND_COUNT]]
 """
 import random
@@ -83,18 +83,19 @@ def read_ids_by_seat(cluster, replica):
     return ids_by_seat
 
 
-def list_allowed_kinds(writes, last_index):
-    """Returns the id prefixes that the seat may have, with "" for a free seat."""
-    kinds = {""}
+def list_allowed_ids(writes, last_index):
+    """Returns patterns of the ids that the seat may have, with "" for a free seat."""
+    patterns = {""}
     for write in writes:
-        kind = {"hold": "h", "extend": "h", "purchase": "o", "order": "o"}.get(write.operation, "")
+        kind = {"hold": "hold", "extend": "hold", "purchase": "order", "order": "order"}.get(write.operation)
         if write.response["outcome"] in ("unknown", "unreachable"):
-            kinds.add(kind)
+            if write.operation != "extend":
+                patterns.add(kind[0] + r"\d+" if kind else "")
         elif write.response["outcome"] != "ok":
             return set()
         elif write.response["index"] <= last_index:
-            kinds = {kind}
-    return kinds
+            patterns = {write.response[f"{kind}_id"] if kind else ""}
+    return patterns
 
 
 def run_test():
@@ -120,10 +121,11 @@ def run_test():
             ids_by_seat = read_ids_by_seat(cluster, generator.choice(cluster.ids))
             answers = [(seat, write.response) for seat, writes in writes_by_seat.items() for write in writes]
             issued = [(answer.get("order_id") or answer["hold_id"], seat) for seat, answer in answers if answer["outcome"] == "ok"]
-            log_step(len(issued), "acknowledged writes,", sum(
-                int(ids_by_seat[seat][1:]) > last_index for seat in writes_by_seat if seat in ids_by_seat), "new ids")
+            log_step(len(issued), "acknowledged writes")
+            if renumbered := [value for value in ids_by_seat.values() if int(value[1:]) > last_index]:
+                return f"the ids {renumbered} are new; the log ended at {last_index}"
             for seat, writes in writes_by_seat.items():
-                if ids_by_seat.get(seat, "")[:1] not in list_allowed_kinds(writes, last_index):
+                if not any(re.fullmatch(pattern, ids_by_seat.get(seat, "")) for pattern in list_allowed_ids(writes, last_index)):
                     return f"seat {seat} has {ids_by_seat.get(seat)} after {writes}; the log ended at {last_index}"
             for issued_id, seat in issued + [(value, seat) for seat, value in ids_by_seat.items()]:
                 if seats_by_issued_id.setdefault(issued_id, seat) != seat:

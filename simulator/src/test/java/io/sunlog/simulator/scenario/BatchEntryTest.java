@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message.Append;
 import io.sunlog.core.model.message.Message.AppendAccepted;
 import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.model.message.Message.Propose;
 import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -125,7 +127,7 @@ class BatchEntryTest extends GrantScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void followerWhosePaddingCoversABatchGetsTheWholeBatch(boolean reportsItsLog) {
+  void followerWhoseDivergentLogEndsInsideABatchGetsTheWholeBatch(boolean reportsItsLog) {
     useShortLinks();
     startCluster();
     LogPosition inner =
@@ -133,17 +135,23 @@ class BatchEntryTest extends GrantScenario {
             cluster.getStatus(TOKYO_1).term(), cluster.getStatus(TOKYO_1).lastIndex() + 1);
     List<Envelope> probes =
         recordMessages(hasType(Append.class, append -> append.previous().equals(inner)));
-    Rule appends = network.dropMessages(hasType(Append.class));
+    int follower = VIRGINIA_2;
+    Rule appends = network.dropMessages(hasType(Append.class).and(isTo(follower).negate()));
+    network.rewriteMessagesFrom(
+        ~ReplicaSets.of(TOKYO_1), Messages.truncateAppendsAt(Payload.Padding.class));
     network.isolateReplicas(TOKYO_1);
     submitOrders(TOKYO_1);
     int secondLeader = awaitElection();
     network.dropMessages(isTo(secondLeader).and(hasType(Propose.class)));
+    cluster.runFor(ofMillis(20));
+    assertThat(cluster.getStatus(follower).lastIndex()).isEqualTo(inner.index());
+    getReplica(secondLeader).killProcess();
     Rule silence =
         network.dropMessages(
-            isFrom(secondLeader)
+            isFrom(follower)
                 .and(isTo(TOKYO_1).and(hasType(Heartbeat.class, _ -> reportsItsLog)).negate()));
     Rule firstAppends =
-        network.dropMessages(isTo(secondLeader).and(hasType(Append.class, _ -> !reportsItsLog)));
+        network.dropMessages(isTo(follower).and(hasType(Append.class, _ -> !reportsItsLog)));
     appends.releaseMessages();
     network.healAllLinks();
     assertThat(awaitElection()).isEqualTo(TOKYO_1);
@@ -153,8 +161,8 @@ class BatchEntryTest extends GrantScenario {
     firstAppends.releaseMessages();
     cluster.runFor(ofSeconds(1));
 
-    assertThat(getReporters(ProtocolEvent.LOG_TRUNCATED)).containsExactly(secondLeader);
-    assertThat(probes.isEmpty()).as("no probe is inside the batch").isTrue();
+    assertThat(getReporters(ProtocolEvent.LOG_TRUNCATED)).containsExactly(follower);
+    assertThat(probes.isEmpty()).as("no probe is inside the batch").isEqualTo(reportsItsLog);
     healAndCheckHistory();
   }
 

@@ -3,6 +3,8 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.model.log.Payload.WindowSize.MIN_SIZE;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -48,6 +51,28 @@ class IndexWindowTest extends Scenario {
     assertThat(cluster.getStatus(TOKYO_2).commitIndex()).isEqualTo(commitIndex);
     assertThat(lastIndex).isEqualTo(commitIndex + 1 + 2 * MIN_SIZE);
     assertThat(sellAfterKilling(TOKYO_2)).isGreaterThan(lastIndex);
+  }
+
+  /** A later leader takes a commit in this term as proof that it has the whole padding. */
+  @Test
+  void handoffTargetCommitsNoPartOfItsPredecessorsPadding() {
+    useShortLinks();
+    startCluster();
+    long commitIndex = cluster.getStatus(TOKYO_1).commitIndex();
+    network.dropMessages(
+        hasType(Message.Append.class).and(isFrom(TOKYO_2)).and(isTo(SEOUL).negate()));
+    getReplica(TOKYO_1).killProcess();
+    assertThat(awaitElection()).isEqualTo(TOKYO_2);
+    network.rewriteMessagesFrom(
+        ReplicaSets.of(SEOUL), Messages.truncateAppendsAt(Payload.Padding.class));
+    getReplica(TOKYO_2).hangDisk();
+
+    pollUntil("the handoff", () -> cluster.findLeader() == SEOUL);
+    cluster.runFor(ofMillis(300));
+
+    assertThat(cluster.getStatus(LONDON_1).lastIndex()).isEqualTo(commitIndex + 1);
+    assertThat(cluster.getStatus(SEOUL).commitIndex()).isEqualTo(commitIndex);
+    healAndCheckHistory();
   }
 
   @Test

@@ -44,13 +44,7 @@ final class LegacyEpochs {
 
   static void editMetadata(SimulatedCluster cluster, int replica, Consumer<Metadata> edit)
       throws IOException {
-    try (Storage storage =
-        Storage.open(
-            cluster.getReplica(replica).getFileSystem(),
-            new StorageIdentity("simulation", cluster.getMembership().getId(replica)),
-            new StorageOptions(
-                4096, 4096, Long.MAX_VALUE, Duration.ofDays(1), InstantSource.fixed(Instant.EPOCH)),
-            _ -> {})) {
+    try (Storage storage = openStorage(cluster, replica)) {
       Metadata metadata = Metadata.decodeMetadata(storage.getRecoveredState().metadata());
       edit.accept(metadata);
       Method takeChanges =
@@ -62,5 +56,14 @@ final class LegacyEpochs {
               new DiskRequest.Write(1, encoded, null, DiskRequest.Write.NO_TRUNCATION, List.of())),
           _ -> {});
     }
+  }
+
+  static Storage openStorage(SimulatedCluster cluster, int replica) throws IOException {
+    return Storage.open(
+        cluster.getReplica(replica).getFileSystem(),
+        new StorageIdentity("simulation", cluster.getMembership().getId(replica)),
+        new StorageOptions(
+            4096, 4096, Long.MAX_VALUE, Duration.ofDays(1), InstantSource.fixed(Instant.EPOCH)),
+        _ -> {});
   }
 }

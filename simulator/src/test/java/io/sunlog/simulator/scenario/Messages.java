@@ -2,12 +2,14 @@ package io.sunlog.simulator.scenario;
 
 import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.Append;
 import io.sunlog.simulator.cluster.Envelope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Predicates and rewriters for the simulated network's rules. */
 final class Messages {
@@ -53,6 +55,25 @@ final class Messages {
         .or(
             hasType(
                 Message.Heartbeat.class, heartbeat -> heartbeat.commitPosition().index() >= index));
+  }
+
+  /** Ends each append before its first entry of {@code type}, as its size limit could. */
+  static UnaryOperator<Message> truncateAppendsAt(Class<? extends Payload> type) {
+    return message ->
+        message instanceof Append append
+            ? new Append(
+                append.term(),
+                append.takeoverIndex(),
+                append.leading(),
+                append.replyRequested(),
+                append.previous(),
+                append.entries().stream()
+                    .takeWhile(
+                        entry -> entry.hasCommands() || !type.isInstance(entry.decodePayload()))
+                    .toList(),
+                append.commitIndex(),
+                append.quorumReaders())
+            : message;
   }
 
   static Message.Heartbeat withEpoch(Message.Heartbeat heartbeat, Epoch epoch) {

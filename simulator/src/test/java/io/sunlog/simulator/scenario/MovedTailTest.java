@@ -14,14 +14,9 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.Recover;
-import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import io.sunlog.statemachine.StateMachine;
-import io.sunlog.statemachine.StateMachineFactory;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +38,7 @@ class MovedTailTest extends Scenario {
 
   @BeforeEach
   void loseAllDisksButOne() {
-    builder.setStateMachines(_ -> createFactory());
+    builder.setStateMachines(_ -> UnmovableInventory.createFactory());
     startCluster();
     certainIndex = cluster.getStatus(TOKYO_1).lastIndex();
     network.dropMessages(revealsCommitOf(certainIndex + 1));
@@ -139,25 +134,6 @@ class MovedTailTest extends Scenario {
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     assertThat(readSeat(LONDON_1, REFUNDED_SEAT)).isEqualTo(SEAT_STATE_FREE);
     healAndCheckHistory();
-  }
-
-  /** The inventory without its {@code moveCommand}, which only an earlier release's tail needs. */
-  private StateMachineFactory createFactory() {
-    return wrapTarget(StateMachineFactory.class, new InventoryFactory());
-  }
-
-  private <T> T wrapTarget(Class<T> type, T target) {
-    InvocationHandler handler =
-        (proxy, method, arguments) -> {
-          if (method.getName().equals("moveCommand")) {
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
-          }
-          Object result = method.invoke(target, arguments);
-          return result instanceof StateMachine machine
-              ? wrapTarget(StateMachine.class, machine)
-              : result;
-        };
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private List<AppliedEntry> listEntriesAfter(long index) {

@@ -3,6 +3,7 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
@@ -16,9 +17,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.FastVote;
 import io.sunlog.core.model.message.Message.SnapshotChunk;
 import io.sunlog.core.model.message.Message.SnapshotChunkRequest;
 import io.sunlog.core.model.message.Message.SnapshotOffer;
+import io.sunlog.core.model.message.Message.VoteRequest;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -207,14 +211,21 @@ class SnapshotTest extends Scenario {
   }
 
   /**
-   * Leaves tokyo-1 isolated, with uncommitted orders for {@link #SEAT} at indexes that the new
-   * leader's snapshot covers. Returns an order for another seat that the new leader has executed.
+   * Leaves tokyo-1 isolated, with uncommitted orders for {@link #SEAT} and a log that extends
+   * beyond the new leader's snapshot. Returns an order for another seat that the new leader has
+   * executed.
    */
   private Request divergeOldLeader() {
     startCluster();
-    network.isolateReplicas(TOKYO_1);
+    network.dropMessages(hasType(Append.class));
+    network.dropMessages(
+        hasType(FastVote.class).or(hasType(VoteRequest.class).and(isFrom(TOKYO_1).negate())));
     List<Call> abandoned = Stream.generate(() -> submitOrder(TOKYO_1, SEAT)).limit(60).toList();
     abandoned.forEach(cluster::awaitCall);
+    // The padding of three elections is longer than that of the new leader.
+    pollUntil("three elections", () -> getEvents(ELECTION_WON).size() >= 3);
+    network.isolateReplicas(TOKYO_1);
+    network.releaseAllRules();
     controller.setReplicationQuorum(5);
     Request order = createOrder(SEAT + 1);
     awaitOk(cluster.submitRequest(SEOUL, order));
@@ -223,7 +234,7 @@ class SnapshotTest extends Scenario {
     awaitSnapshots(leader, 3);
     stopLoad();
     assertThat(cluster.getStatus(leader).snapshotIndex())
-        .isGreaterThan(cluster.getStatus(TOKYO_1).lastIndex());
+        .isLessThan(cluster.getStatus(TOKYO_1).lastIndex());
     return order;
   }
 

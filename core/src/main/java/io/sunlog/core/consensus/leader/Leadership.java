@@ -94,6 +94,9 @@ final class Leadership {
     // No command precedes a bootstrap's leader, or a recovery's in its index range.
     if (startsTerm && !(firstEntry instanceof Payload.RejoinAll)) {
       lastScheduledIndex = indexWindow.appendPadding();
+    }
+    // A term's first commit includes all its padding, also if a handoff precedes that commit.
+    if (log.getTerm(log.getCommitIndex()) < replicator.getTerm()) {
       replicator.setMinCommitIndex(lastScheduledIndex);
     }
     lastBudgetIndex = lastScheduledIndex;
