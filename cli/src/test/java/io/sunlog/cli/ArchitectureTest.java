@@ -130,7 +130,8 @@ class ArchitectureTest {
                     not(
                         target(
                             nameMatching(
-                                "get(Command|Query)(Scope|Version)|getVersion|moveCommand")))))
+                                "get(Command|Query)(Scope|Version)|getVersion|moveCommand"
+                                    + "|estimateCommandNanos")))))
         .orShould()
         .dependOnClassesThat()
         .areAssignableTo(PendingCommands.class)
