@@ -84,7 +84,7 @@ launch_sunlog() {
     replica_options=baseline.options
   fi
   find_jars "$jars"
-  if [[ $main_class == io.sunlog.cli.SunlogCommand && ${1:-} == serve ]]; then
+  if [[ $main_class == io.sunlog.cli.SunlogCommand && ${1:-} =~ ^(serve|gateway)$ ]]; then
     class_path=$replica_class_path
   else
     # The local cluster starts its replicas without these jars.
@@ -109,7 +109,7 @@ launch_sunlog() {
     bench) java_options+=("@$option_files/replica.options" -XX:+AlwaysPreTouch "${bench_heap[@]}") ;;
     # A replica touches its heap in the background, and grows it only with its live data.
     # Its compiled code gets huge pages, even where the JVM warns that ZGC's heap does not.
-    serve) java_options+=("@$option_files/$replica_options" -XX:+ExitOnOutOfMemoryError "${replica_heap[@]}" "$huge_pages") ;;
+    serve | gateway) java_options+=("@$option_files/$replica_options" -XX:+ExitOnOutOfMemoryError "${replica_heap[@]}" "$huge_pages") ;;
     # The demo's load is light, and on a small machine the C2 compiler would compete with the replicas.
     demo) java_options+=(-XX:+UseZGC -XX:TieredStopAtLevel=1) ;;
     restore) java_options+=(-XX:+UseParallelGC "$state_heap" "$huge_pages") ;;

@@ -79,7 +79,6 @@
     <dependency>
       <groupId>io.sunlog</groupId>
       <artifactId>sunlog-client</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>

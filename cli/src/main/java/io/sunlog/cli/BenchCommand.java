@@ -1,6 +1,7 @@
 package io.sunlog.cli;
 
 import io.sunlog.bench.cluster.ClusterFile;
+import io.sunlog.bench.cluster.ClusterOptions;
 import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.report.Report;
 import io.sunlog.bench.run.Baseline;
@@ -110,6 +111,13 @@ public final class BenchCommand implements Callable<Integer> {
           "Attach N seat streams to the first event, and check their delay and their maps.")
   private int watcherCount;
 
+  @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description =
+          "Start N gateways in each region, and send the load and the watchers through them.")
+  private int gatewayCount;
+
   @Option(names = "--seed", paramLabel = "N", description = "Replace the workload's seed.")
   private @Nullable Long seed;
 
@@ -202,7 +210,7 @@ public final class BenchCommand implements Callable<Integer> {
       baseline.validateSettings(getReplicaSettings());
     }
     return createRunner(workload, topologyFile == null ? "paired.yaml" : topologyFile.toString())
-        .runOnNewCluster(topology, basePort, getReplicaSettings(), secure);
+        .runOnNewCluster(topology, basePort, getReplicaSettings(), secure, gatewayCount);
   }
 
   private TargetCluster discoverCluster() throws IOException, InterruptedException {
@@ -278,6 +286,11 @@ public final class BenchCommand implements Callable<Integer> {
         (region == null) == (startEpochSeconds == null) && (region == null || !endpoints.isEmpty()),
         "--region and --start-at need each other and --endpoints");
     boolean startsCluster = clusterDirectory == null && endpoints.isEmpty();
+    requireRange("--gateways", gatewayCount, 0, ClusterOptions.MAX_GATEWAY_COUNT);
+    requireUsage(
+        gatewayCount == 0 || (startsCluster && baseline == null),
+        "--gateways starts a sunlog cluster, so it excludes --dir, --endpoints and another"
+            + " --target");
     requireUsage(
         !secure || (startsCluster && baseline == null),
         "--secure starts a sunlog cluster, so it excludes --dir, --endpoints and another --target");

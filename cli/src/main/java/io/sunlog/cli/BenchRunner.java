@@ -33,14 +33,19 @@ final class BenchRunner {
   }
 
   Report runOnNewCluster(
-      Topology topology, int basePort, Map<String, String> replicaSettings, boolean secure)
+      Topology topology,
+      int basePort,
+      Map<String, String> replicaSettings,
+      boolean secure,
+      int gatewayCount)
       throws IOException, InterruptedException {
     Baseline baseline = options.baseline();
     try (OutputDirectory output = OutputDirectory.open(outputPath)) {
       Benchmark benchmark =
           new Benchmark(options, output, topology.getRegions(), topology, progress);
       ClusterOptions clusterOptions =
-          new ClusterOptions(output.getClusterDirectory(), topology, basePort, replicaSettings);
+          new ClusterOptions(output.getClusterDirectory(), topology, basePort, replicaSettings)
+              .withGatewayCount(gatewayCount);
       if (secure) {
         clusterOptions =
             clusterOptions.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);

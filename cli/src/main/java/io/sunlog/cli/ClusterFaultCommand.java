@@ -88,7 +88,8 @@ final class ClusterFaultCommand implements Callable<Integer> {
       hideParamSyntax = true,
       paramLabel = "[TARGET...]",
       description =
-          "A replica id, a region, leader, handoff_target, leader_region, nearest or random.")
+          "A replica or gateway id, a region, leader, handoff_target, leader_region, nearest or"
+              + " random.")
   private List<String> targets = new ArrayList<>();
 
   @Option(

@@ -59,6 +59,12 @@ final class ClusterUpCommand implements Callable<Integer> {
   private Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "Also start N gateways in each region. Default: 0.")
+  private int gatewayCount;
+
+  @Option(
       names = "--secure",
       description = "Use TLS and tokens, which are written to D/credentials. D then stays secured.")
   private boolean secure;
@@ -72,7 +78,8 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, TimeoutException {
     Topology topology = topologyFile == null ? null : Topology.load(topologyFile);
-    ClusterOptions options = new ClusterOptions(directory, topology, basePort, settings);
+    ClusterOptions options =
+        new ClusterOptions(directory, topology, basePort, settings).withGatewayCount(gatewayCount);
     if (secure) {
       options = options.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);
     }
@@ -105,6 +112,11 @@ final class ClusterUpCommand implements Callable<Integer> {
       text.append(replica.id()).repeat(' ', idWidth - replica.id().length());
       text.append(
           "  %s  grpc %s  pid %d%n".formatted(replica.http(), replica.grpc(), replica.pid()));
+    }
+    for (ClusterFile.Gateway gateway : cluster.gateways()) {
+      text.append(
+          "%s  %s  grpc %s  pid %d%n"
+              .formatted(gateway.id(), gateway.http(), gateway.grpc(), gateway.pid()));
     }
     CredentialPaths credentials = CredentialPaths.locateInCluster(directory);
     if (credentials.hasCredentials()) {

@@ -70,7 +70,7 @@ final class ServeCommand implements Callable<Integer> {
     haltProcess(0);
   }
 
-  private static void haltProcess(int exitCode) {
+  static void haltProcess(int exitCode) {
     NonBlockingOutput.drainStandardError();
     Runtime.getRuntime().halt(exitCode);
   }

@@ -60,7 +60,7 @@ public final class SunlogCommand {
 
   public static void main(String[] arguments) {
     HostNameCache.limitTimeToLive();
-    if (arguments.length > 0 && arguments[0].equals("serve")) {
+    if (arguments.length > 0 && List.of("serve", "gateway").contains(arguments[0])) {
       NonBlockingOutput.replaceStandardError();
     }
     reportFailedTraining();
@@ -109,6 +109,9 @@ public final class SunlogCommand {
     if (hasName(ServeCommand.class, name)) {
       return List.of(ServeCommand.class);
     }
+    if (hasName(GatewayCommand.class, name)) {
+      return List.of(GatewayCommand.class);
+    }
     List<Class<?>> subcommands =
         List.of(
             BenchCommand.class,
@@ -119,6 +122,7 @@ public final class SunlogCommand {
             DemoCommand.class,
             InitCommand.class,
             ServeCommand.class,
+            GatewayCommand.class,
             SimulateCommand.class,
             StatusCommand.class,
             LeaderCommand.class,

@@ -152,6 +152,15 @@ public final class SunlogClient implements AutoCloseable {
     return new Session(this, dispatcher, sequencer);
   }
 
+  /**
+   * Submits another caller's request with this client's routing and retries, but in no session. A
+   * write keeps its client id and sequence, even if they are missing. An invalid outcome describes
+   * only this submission, so the caller must account for its own earlier ones.
+   */
+  public void forwardRequest(Request request, ResponseCallback callback) {
+    dispatcher.submitCall(new Call(request, callback));
+  }
+
   /** Returns the status and operations calls. */
   public Admin getAdmin() {
     return new Admin(this);

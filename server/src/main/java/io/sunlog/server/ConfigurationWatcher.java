@@ -4,6 +4,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.tls.ReplicaTls;
+import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.security.TokenStore;
 import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
@@ -53,16 +54,22 @@ final class ConfigurationWatcher implements AutoCloseable {
     peerAddresses = configuration.node().peerAddresses();
     Path file = configuration.file();
     if (file != null) {
-      watchFiles("the peers' addresses", List.of(file), () -> reloadPeerAddresses(file));
-      watchFiles("the settings", List.of(file), () -> compareSettings(file));
+      watchFiles(executor, "the peers' addresses", List.of(file), () -> reloadPeerAddresses(file));
+      watchFiles(executor, "the settings", List.of(file), () -> compareSettings(file));
     }
-    TokenStore tokens = configuration.tokens();
+    watchSecurity(executor, configuration.getClientSecurity());
+  }
+
+  /** Reloads the tokens and the certificates of {@code security} until {@code executor} stops. */
+  static void watchSecurity(ScheduledExecutorService executor, ClientSecurity security) {
+    TokenStore tokens = security.tokens();
     if (tokens != null) {
-      watchFiles("the tokens", List.of(tokens.getFile()), tokens::reloadFile);
+      watchFiles(executor, "the tokens", List.of(tokens.getFile()), tokens::reloadFile);
     }
-    ReplicaTls tls = configuration.node().tls();
+    ReplicaTls tls = security.tls();
     if (tls != null) {
       watchFiles(
+          executor,
           "the certificates",
           List.of(tls.getFiles().caFile(), tls.getFiles().certificateFile()),
           tls::reloadFiles);
@@ -80,7 +87,8 @@ final class ConfigurationWatcher implements AutoCloseable {
     executor.shutdown();
   }
 
-  private void watchFiles(String description, List<Path> files, Reloader reloader) {
+  private static void watchFiles(
+      ScheduledExecutorService executor, String description, List<Path> files, Reloader reloader) {
     executor.scheduleWithFixedDelay(
         new Watch(description, files, reloader), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }

@@ -201,7 +201,7 @@ public record ServerConfiguration(
         .toList();
   }
 
-  private static void requireLoopback(YamlValue address) {
+  static void requireLoopback(YamlValue address) {
     if (!Addresses.resolveAddress(address).getAddress().isLoopbackAddress()) {
       throw address.createError(
           address.asString()
@@ -210,7 +210,7 @@ public record ServerConfiguration(
     }
   }
 
-  private static ClientSecurity loadSecurity(
+  static ClientSecurity loadSecurity(
       Path file, YamlValue security, String clusterId, String replicaId) throws IOException {
     security.allowKeys("ca_file", "certificate_file", "key_file", "tokens_file");
     TlsFiles files =
@@ -224,7 +224,7 @@ public record ServerConfiguration(
         CorsOrigins.NONE);
   }
 
-  private static Path resolveReadableFile(Path file, YamlValue value) {
+  static Path resolveReadableFile(Path file, YamlValue value) {
     Path path = resolvePath(file, value);
     if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
       throw value.createError(path + " is not a file that this user can read");

@@ -175,7 +175,7 @@ public final class SunlogServer implements AutoCloseable {
         maxConnections);
   }
 
-  private static IOException describeListenFailure(
+  static IOException describeListenFailure(
       String key, InetSocketAddress address, IOException failure) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     return new IOException(

@@ -134,7 +134,18 @@ final class ClusterDirectory {
                 getDataDirectory(id).toString()));
       }
     }
-    new ClusterFile(ClusterFile.VERSION, state.clusterId(), replicas).write(root);
+    List<ClusterFile.Gateway> gateways = new ArrayList<>();
+    for (String id : state.getGatewayIds()) {
+      Endpoint endpoint = ports.getDirectEndpoint(id);
+      gateways.add(
+          new ClusterFile.Gateway(
+              id,
+              endpoint.region(),
+              endpoint.http(),
+              endpoint.grpc(),
+              state.getProcess(id).identity().pid()));
+    }
+    new ClusterFile(ClusterFile.VERSION, state.clusterId(), replicas, gateways).write(root);
   }
 
   /** Names the log of a new cluster. A cluster of an earlier release stays without a log id. */
@@ -213,6 +224,34 @@ final class ClusterDirectory {
       }
       configuration.put("replicas_per_volume", topology.getReplicaIds().size());
       configuration.put("settings", settings);
+      JsonFiles.writeFile(getConfigurationFile(id), configuration);
+    }
+  }
+
+  /** A gateway reaches the replicas as a client of its region does. */
+  void writeGatewayConfigurations(
+      ClusterState state, List<String> gatewayIds, Map<String, String> settings)
+      throws IOException {
+    PortLayout ports = createPortLayout(state);
+    CredentialPaths credentials = getCredentialPaths();
+    for (String id : gatewayIds) {
+      Endpoint endpoint = ports.getDirectEndpoint(id);
+      Map<String, Object> configuration = new LinkedHashMap<>();
+      configuration.put("cluster_id", state.clusterId());
+      configuration.put("gateway_id", id);
+      configuration.put(
+          "listen",
+          Map.of("grpc", endpoint.grpc(), "http", URI.create(endpoint.http()).getAuthority()));
+      configuration.put(
+          "replicas", ports.getEndpoints(endpoint.region()).stream().map(Endpoint::grpc).toList());
+      if (credentials.hasCredentials()) {
+        configuration.put(
+            "security", CredentialPaths.createSecuritySection(credentials.getGatewayDirectory(id)));
+        configuration.put("token_file", credentials.getAdminTokenFile().toString());
+      }
+      if (settings.containsKey("cors_origins")) {
+        configuration.put("cors_origins", settings.get("cors_origins"));
+      }
       JsonFiles.writeFile(getConfigurationFile(id), configuration);
     }
   }

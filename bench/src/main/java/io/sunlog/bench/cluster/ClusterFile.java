@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** The content of {@code cluster.json}: how clients and scripts reach a local cluster. */
-public record ClusterFile(int version, String clusterId, List<Replica> replicas) {
+public record ClusterFile(
+    int version, String clusterId, List<Replica> replicas, List<Gateway> gateways) {
   static final int VERSION = 1;
   static final String FILE_NAME = "cluster.json";
 
@@ -20,6 +22,9 @@ public record ClusterFile(int version, String clusterId, List<Replica> replicas)
   public record Replica(
       String id, String region, String http, String grpc, long pid, String dataDir) {}
 
+  /** One gateway, with the fields of a {@link Replica}. */
+  public record Gateway(String id, String region, String http, String grpc, long pid) {}
+
   /** Reads {@code directory/cluster.json}. */
   public static ClusterFile read(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
@@ -28,7 +33,8 @@ public record ClusterFile(int version, String clusterId, List<Replica> replicas)
           "%s does not exist; start a cluster with 'sunlog cluster up --dir %s'"
               .formatted(file, directory));
     }
-    ClusterFile content = JsonFiles.readFile(file, ClusterFile.class);
+    ClusterFile content =
+        JsonFiles.readFile(file, ClusterFile.class, Map.of("gateways", List.of()));
     if (content.version != VERSION) {
       throw new IOException(file + " has version " + content.version + ", expected " + VERSION);
     }

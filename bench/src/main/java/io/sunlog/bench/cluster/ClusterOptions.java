@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings the {@code settings} section of every replica's configuration
  * @param credentialIssuer secures the cluster with TLS and tokens; null leaves it as it last ran
  * @param dataInitializer writes the initial state of a new cluster; null starts it empty
+ * @param gatewayCount the number of gateways in each region
  */
 public record ClusterOptions(
     Path directory,
@@ -22,28 +23,41 @@ public record ClusterOptions(
     int basePort,
     Map<String, String> settings,
     CredentialPaths.@Nullable Issuer credentialIssuer,
-    @Nullable DataInitializer dataInitializer) {
+    @Nullable DataInitializer dataInitializer,
+    int gatewayCount) {
+  public static final int MAX_GATEWAY_COUNT = 16;
+
   /** Fills the data directory of one replica before its first start. */
   public interface DataInitializer {
     void initializeData(Path configurationFile) throws IOException;
   }
 
   public ClusterOptions {
+    if (gatewayCount < 0 || gatewayCount > MAX_GATEWAY_COUNT) {
+      throw new IllegalArgumentException(
+          "--gateways must be from 0 to " + MAX_GATEWAY_COUNT + ", but is " + gatewayCount);
+    }
     directory = directory.toAbsolutePath().normalize();
     settings = Map.copyOf(settings);
   }
 
   public ClusterOptions(
       Path directory, @Nullable Topology topology, int basePort, Map<String, String> settings) {
-    this(directory, topology, basePort, settings, null, null);
+    this(directory, topology, basePort, settings, null, null, 0);
   }
 
   public ClusterOptions withCredentialIssuer(CredentialPaths.Issuer issuer) {
-    return new ClusterOptions(directory, topology, basePort, settings, issuer, dataInitializer);
+    return new ClusterOptions(
+        directory, topology, basePort, settings, issuer, dataInitializer, gatewayCount);
   }
 
   public ClusterOptions withDataInitializer(DataInitializer initializer) {
     return new ClusterOptions(
-        directory, topology, basePort, settings, credentialIssuer, initializer);
+        directory, topology, basePort, settings, credentialIssuer, initializer, gatewayCount);
+  }
+
+  public ClusterOptions withGatewayCount(int count) {
+    return new ClusterOptions(
+        directory, topology, basePort, settings, credentialIssuer, dataInitializer, count);
   }
 }

@@ -35,6 +35,7 @@ final class ClusterStarter {
           new RelayClient(new PortLayout(state.topology(), state.basePort()).getControlPort());
       waitForProcesses(state, List.of(ClusterState.RELAY), _ -> isAnswering(relay));
       waitForReplicas(state, state.topology().getReplicaIds(), "/readyz");
+      waitForReplicas(state, state.getGatewayIds(), "/readyz");
       return state;
     } catch (IOException | RuntimeException failure) {
       stopCluster();
@@ -70,21 +71,27 @@ final class ClusterStarter {
     Topology topology = selectTopology(options.topology(), previous);
     int basePort =
         options.basePort() != 0
-            ? PortLayout.requireFreePorts(topology, options.basePort())
-            : PortLayout.selectBasePort(topology, previous == null ? 0 : previous.basePort());
+            ? PortLayout.requireFreePorts(topology, options.gatewayCount(), options.basePort())
+            : PortLayout.selectBasePort(
+                topology, options.gatewayCount(), previous == null ? 0 : previous.basePort());
     String clusterId = previous == null ? "local-" + UUID.randomUUID() : previous.clusterId();
     ClusterState state =
         new ClusterState(
             ClusterState.VERSION, clusterId, topology, basePort, replicaMainClass, Map.of());
-    if (options.credentialIssuer() != null) {
+    List<String> gatewayIds = GatewayId.listIds(topology, options.gatewayCount());
+    if (options.credentialIssuer() == null) {
+      requireGatewayCredentials(gatewayIds);
+    } else {
       options
           .credentialIssuer()
-          .issueCredentials(directory.getCredentialPaths(), clusterId, topology.getReplicaIds());
+          .issueCredentials(
+              directory.getCredentialPaths(), clusterId, topology.getReplicaIds(), gatewayIds);
     }
     if (previous == null) {
       directory.createLogId();
     }
     directory.writeConfigurations(state, options.settings());
+    directory.writeGatewayConfigurations(state, gatewayIds, options.settings());
     directory.permitBootstrapIfEmpty(topology.getReplicaIds());
     if (options.dataInitializer() != null) {
       options
@@ -95,12 +102,22 @@ final class ClusterStarter {
     try {
       control.startRelay();
       control.startReplicas(topology.getReplicaIds(), /* preTouch= */ true);
+      control.startReplicas(gatewayIds, /* preTouch= */ false);
       directory.writeState(state);
     } catch (IOException | RuntimeException failure) {
       control.killProcesses(List.copyOf(state.processes().keySet()));
       throw failure;
     }
     return state;
+  }
+
+  private void requireGatewayCredentials(List<String> gatewayIds) throws IOException {
+    CredentialPaths paths = directory.getCredentialPaths();
+    for (String id : gatewayIds) {
+      if (paths.hasCredentials() && !Files.exists(paths.getGatewayDirectory(id))) {
+        throw new IOException(id + " has no certificate in this secured cluster; add --secure");
+      }
+    }
   }
 
   private void requireUsableDirectory(ClusterOptions options, @Nullable ClusterState previous)

@@ -2,6 +2,7 @@ package io.sunlog.bench.cluster;
 
 import io.sunlog.bench.topology.Topology;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -9,8 +10,8 @@ import java.util.TreeMap;
  * The content of {@code state.json}: what a later command needs to control a cluster.
  *
  * @param replicaMainClass the class that runs a replica when given {@code serve --config FILE}
- * @param processes by replica id, the relay under {@link #RELAY}, and throttles under {@link
- *     #getThrottleName}
+ * @param processes by replica or gateway id, the relay under {@link #RELAY}, and throttles under
+ *     {@link #getThrottleName}
  */
 record ClusterState(
     int version,
@@ -73,6 +74,12 @@ record ClusterState(
       throw new IllegalStateException(name + " was never started");
     }
     return process;
+  }
+
+  List<String> getGatewayIds() {
+    return processes.keySet().stream()
+        .filter(name -> GatewayId.parseId(name, topology).isPresent())
+        .toList();
   }
 
   boolean hasRunningProcess() {

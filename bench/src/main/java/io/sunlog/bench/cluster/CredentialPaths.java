@@ -18,7 +18,8 @@ public record CredentialPaths(Path root) {
 
   /** Writes the files of a local cluster, with a token named {@code admin}. */
   public interface Issuer {
-    void issueCredentials(CredentialPaths paths, String clusterId, List<String> replicaIds)
+    void issueCredentials(
+        CredentialPaths paths, String clusterId, List<String> replicaIds, List<String> gatewayIds)
         throws IOException;
   }
 
@@ -42,6 +43,10 @@ public record CredentialPaths(Path root) {
 
   public Path getReplicaDirectory(String replicaId) {
     return root.resolve("replicas").resolve(replicaId);
+  }
+
+  public Path getGatewayDirectory(String gatewayId) {
+    return root.resolve("gateways").resolve(gatewayId);
   }
 
   public Path getClientDirectory() {

@@ -2,14 +2,17 @@ package io.sunlog.bench.cluster;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 
 /** Reads and atomically replaces the JSON files of a cluster directory. */
 final class JsonFiles {
@@ -23,8 +26,17 @@ final class JsonFiles {
   private JsonFiles() {}
 
   static <T> T readFile(Path file, Class<T> type) throws IOException {
+    return readFile(file, type, Map.of());
+  }
+
+  /** {@code defaults} has the values of the top-level fields that the file may lack. */
+  static <T> T readFile(Path file, Class<T> type, Map<String, Object> defaults) throws IOException {
     try {
-      return MAPPER.readValue(Files.readAllBytes(file), type);
+      JsonNode content = MAPPER.readValue(Files.readAllBytes(file), JsonNode.class);
+      if (content instanceof ObjectNode fields) {
+        defaults.forEach((name, value) -> fields.putIfAbsent(name, MAPPER.valueToTree(value)));
+      }
+      return MAPPER.treeToValue(content, type);
     } catch (JsonProcessingException failure) {
       throw new IOException(file + " is invalid: " + failure.getOriginalMessage(), failure);
     }

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,6 +111,11 @@ public final class LocalCluster {
     return topology.getReplicaIds().stream().map(ports::getDirectEndpoint).toList();
   }
 
+  /** Returns the gateways of all regions. */
+  public List<Endpoint> getGatewayEndpoints() throws IOException {
+    return directory.readState().getGatewayIds().stream().map(ports::getDirectEndpoint).toList();
+  }
+
   /** Resolves targets to distinct replica ids, querying the replicas for the leader if needed. */
   public List<String> resolveTargets(List<String> targets, RandomGenerator random)
       throws IOException {
@@ -188,13 +195,13 @@ public final class LocalCluster {
   /** Waits until the replicas answer {@code /livez}, which needs no quorum. Fails if one exits. */
   public void waitUntilLive(Collection<String> replicaIds) throws IOException {
     new ClusterStarter(directory)
-        .waitForReplicas(directory.readState(), topology.validateIds(replicaIds), "/livez");
+        .waitForReplicas(directory.readState(), validateProcessIds(replicaIds), "/livez");
   }
 
   /** Waits until the replicas answer {@code /readyz}. Fails if one exits. */
   public void waitUntilReady(Collection<String> replicaIds) throws IOException {
     new ClusterStarter(directory)
-        .waitForReplicas(directory.readState(), topology.validateIds(replicaIds), "/readyz");
+        .waitForReplicas(directory.readState(), validateProcessIds(replicaIds), "/readyz");
   }
 
   /** Sends SIGSTOP. */
@@ -236,7 +243,7 @@ public final class LocalCluster {
   public void slowDisks(Collection<String> replicaIds, double extraMs) throws IOException {
     FaultParameter.EXTRA_MS.validateValue(extraMs);
     updateReplicas(
-        replicaIds,
+        topology.validateIds(replicaIds),
         (_, ids) -> {
           requireActiveReplicas(ids, "slow_disk");
           for (String id : ids) {
@@ -256,13 +263,14 @@ public final class LocalCluster {
   public void healCluster() throws IOException {
     getLinks().healLinks();
     endThrottles(topology.getReplicaIds());
+    endThrottles(directory.readState().getGatewayIds());
     repairDisks(topology.getReplicaIds());
   }
 
   /** Kills the replicas and empties their data directories. They stay down until restarted. */
   public void wipeReplicas(Collection<String> replicaIds) throws IOException {
     updateReplicas(
-        replicaIds,
+        topology.validateIds(replicaIds),
         (control, ids) -> {
           control.killProcesses(ids);
           for (String id : ids) {
@@ -285,7 +293,7 @@ public final class LocalCluster {
   /** Kills the replicas and moves their latest copies back. They stay down until restarted. */
   public void rollBackReplicas(Collection<String> replicaIds) throws IOException {
     updateReplicas(
-        replicaIds,
+        topology.validateIds(replicaIds),
         (control, ids) -> {
           for (String id : ids) {
             new DataCopy(directory, id).requireCopy();
@@ -307,21 +315,35 @@ public final class LocalCluster {
   }
 
   /**
-   * Returns the CPU time of all replica processes since the cluster started, killed ones included.
-   * A process that exited by itself counts as of the last call before that.
+   * Returns the CPU time of all replicas and gateways since the cluster started, killed ones
+   * included. A process that exited by itself counts as of the last call before that.
    */
   public Duration getReplicaCpuTime() throws IOException {
-    List<String> replicaIds = topology.getReplicaIds();
+    List<String> ids = new ArrayList<>(topology.getReplicaIds());
+    ids.addAll(directory.readState().getGatewayIds());
     ClusterState sampled =
-        directory.updateState(
-            state -> new ProcessControl(directory, state).sampleCpuTimes(replicaIds));
+        directory.updateState(state -> new ProcessControl(directory, state).sampleCpuTimes(ids));
     return Duration.ofNanos(
-        replicaIds.stream().mapToLong(id -> sampled.getProcess(id).getTotalCpuNanos()).sum());
+        ids.stream().mapToLong(id -> sampled.getProcess(id).getTotalCpuNanos()).sum());
+  }
+
+  /** Returns the distinct {@code ids}, each of which must name a replica or a gateway. */
+  private Set<String> validateProcessIds(Collection<String> ids) throws IOException {
+    List<String> gatewayIds = directory.readState().getGatewayIds();
+    for (String id : ids) {
+      if (GatewayId.parseId(id, topology).isEmpty()) {
+        var _ = topology.getRegion(id);
+      } else if (!gatewayIds.contains(id)) {
+        throw new IllegalArgumentException(
+            "unknown gateway '" + id + "'; the gateways are " + gatewayIds);
+      }
+    }
+    return new LinkedHashSet<>(ids);
   }
 
   private void updateReplicas(Collection<String> replicaIds, ReplicaOperation operation)
       throws IOException {
-    Set<String> ids = topology.validateIds(replicaIds);
+    Set<String> ids = validateProcessIds(replicaIds);
     directory.updateState(
         state ->
             operation.run(new ProcessControl(directory, requireRunning(state), sessionMode), ids));

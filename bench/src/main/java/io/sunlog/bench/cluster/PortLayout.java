@@ -16,11 +16,12 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * A cluster's consecutive ports: peer, gRPC and HTTP for each replica, then the relay's control
- * port, then the relay's routes.
+ * port, then the relay's routes, then gRPC and HTTP for each gateway.
  */
 final class PortLayout {
   static final String HOST = "127.0.0.1";
   private static final int PORTS_PER_REPLICA = 3;
+  private static final int PORTS_PER_GATEWAY = 2;
   private static final int MIN_SELECTED_PORT = 10_000;
   private static final int MAX_SELECTED_PORT = 32_767;
   private static final int MAX_PORT = 65_535;
@@ -64,8 +65,9 @@ final class PortLayout {
   }
 
   /** Returns {@code basePort}, after checking that all the cluster's ports from there are free. */
-  static int requireFreePorts(Topology topology, int basePort) throws IOException {
-    int portCount = new PortLayout(topology, 0).getPortCount();
+  static int requireFreePorts(Topology topology, int gatewayCount, int basePort)
+      throws IOException {
+    int portCount = countPorts(topology, gatewayCount);
     int maxBasePort = MAX_PORT - portCount + 1;
     if (basePort < 1 || basePort > maxBasePort) {
       throw new IllegalArgumentException(
@@ -90,8 +92,9 @@ final class PortLayout {
    * Returns the start of a free range: {@code preferredPort} if that is not 0 and is free. Others
    * lie below the ephemeral range, where no outgoing connection takes a stopped replica's port.
    */
-  static int selectBasePort(Topology topology, int preferredPort) throws IOException {
-    int portCount = new PortLayout(topology, 0).getPortCount();
+  static int selectBasePort(Topology topology, int gatewayCount, int preferredPort)
+      throws IOException {
+    int portCount = countPorts(topology, gatewayCount);
     int limit =
         ProcessIdentity.readProcFile(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
             .map(range -> Integer.parseInt(range.strip().split("\\s+", -1)[0]))
@@ -103,7 +106,7 @@ final class PortLayout {
               ? preferredPort
               : ThreadLocalRandom.current().nextInt(MIN_SELECTED_PORT, limit - portCount);
       try {
-        return requireFreePorts(topology, candidate);
+        return requireFreePorts(topology, gatewayCount, candidate);
       } catch (IOException failure) {
         if (attempt == SELECTION_ATTEMPTS) {
           throw new IOException("found no " + portCount + " consecutive free ports", failure);
@@ -112,6 +115,12 @@ final class PortLayout {
     }
   }
 
+  private static int countPorts(Topology topology, int gatewayCount) {
+    return new PortLayout(topology, 0).getPortCount()
+        + PORTS_PER_GATEWAY * gatewayCount * topology.getRegions().size();
+  }
+
+  /** Returns the number of ports before those of the gateways. */
   int getPortCount() {
     return PORTS_PER_REPLICA * topology.replicas().size() + 1 + routes.size();
   }
@@ -129,8 +138,17 @@ final class PortLayout {
     return getAddress(sourceId, getPeerPort(targetId));
   }
 
-  Endpoint getDirectEndpoint(String replicaId) {
-    return getEndpoint(topology.getRegion(replicaId), replicaId);
+  /** Returns the addresses of a replica or a gateway. */
+  Endpoint getDirectEndpoint(String id) {
+    GatewayId gateway = GatewayId.parseId(id, topology).orElse(null);
+    if (gateway == null) {
+      return getEndpoint(topology.getRegion(id), id);
+    }
+    List<String> regions = topology.getRegions();
+    int index = (gateway.number() - 1) * regions.size() + regions.indexOf(gateway.region());
+    int port = basePort + getPortCount() + PORTS_PER_GATEWAY * index;
+    return new Endpoint(
+        id, gateway.region(), HOST + ":" + port, httpPrefix + HOST + ":" + (port + 1));
   }
 
   /** Returns all replicas as a client in {@code clientRegion} reaches them, nearest first. */

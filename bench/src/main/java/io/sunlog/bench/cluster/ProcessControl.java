@@ -44,7 +44,8 @@ final class ProcessControl {
     startJvm(ClusterState.RELAY, List.of(), arguments);
   }
 
-  void startReplicas(Collection<String> replicaIds, boolean preTouch) throws IOException {
+  /** Starts replicas or gateways. */
+  void startReplicas(Collection<String> ids, boolean preTouch) throws IOException {
     Confinement confinement = Confinement.parseEnvironment(System.getenv());
     int replicaCount = state.topology().replicas().size();
     List<String> arguments =
@@ -52,10 +53,15 @@ final class ProcessControl {
             JvmOptions.detectMachine()
                 .getReplicaOptions(state.replicaMainClass(), replicaCount, preTouch, confinement),
             readExtraOptions(REPLICA_OPTIONS_VARIABLE));
-    arguments.addAll(List.of(state.replicaMainClass(), "serve", "--config"));
-    for (String replicaId : replicaIds) {
-      int replicaIndex = state.topology().getReplicaIds().indexOf(replicaId);
-      startJvm(replicaId, confinement.createCommandPrefix(replicaIndex), arguments);
+    arguments.add(state.replicaMainClass());
+    for (String id : ids) {
+      int replicaIndex = state.topology().getReplicaIds().indexOf(id);
+      boolean isGateway = replicaIndex < 0;
+      startJvm(
+          id,
+          isGateway ? List.of() : confinement.createCommandPrefix(replicaIndex),
+          Stream.concat(arguments.stream(), Stream.of(isGateway ? "gateway" : "serve", "--config"))
+              .toList());
     }
   }
 
@@ -151,6 +157,7 @@ final class ProcessControl {
   /** Ends all processes, with SIGKILL if SIGTERM does not suffice. */
   void stopAllProcesses() throws IOException {
     endThrottles(state.topology().getReplicaIds());
+    endThrottles(state.getGatewayIds());
     // A replica's drain waits for its pending requests, which need the relay.
     stopProcesses(
         state.processes().keySet().stream()
@@ -208,7 +215,8 @@ final class ProcessControl {
     String classPath = Objects.requireNonNull(System.getProperty("java.class.path"));
     boolean isSunlogReplica =
         state.replicaMainClass().equals(LocalCluster.REPLICA_MAIN_CLASS)
-            && state.topology().getReplicaIds().contains(processName);
+            && (state.topology().getReplicaIds().contains(processName)
+                || GatewayId.parseId(processName, state.topology()).isPresent());
     List<String> toolingJars =
         splitVariable(System.getProperty("sunlog.toolingClassPath", ""), File.pathSeparator)
             .toList();

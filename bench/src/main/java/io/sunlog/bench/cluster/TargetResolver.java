@@ -30,7 +30,8 @@ public final class TargetResolver {
     for (String target : targets) {
       if (!Topology.SYMBOLIC_TARGETS.contains(target)
           && !topology.getReplicaIds().contains(target)
-          && !topology.getRegions().contains(target)) {
+          && !topology.getRegions().contains(target)
+          && GatewayId.parseId(target, topology).isEmpty()) {
         throw new IllegalArgumentException(
             "unknown target '%s'; expected a replica %s, a region %s, or one of %s"
                 .formatted(

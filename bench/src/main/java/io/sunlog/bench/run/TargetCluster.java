@@ -40,22 +40,37 @@ public record TargetCluster(
       throws IOException {
     SequencedMap<String, Route> routes = new LinkedHashMap<>();
     for (String region : cluster.getTopology().getRegions()) {
-      List<String> addresses =
-          cluster.getEndpoints(region).stream()
-              .map(transport == Transport.HTTP ? Endpoint::http : Endpoint::grpc)
+      List<Endpoint> gateways =
+          cluster.getGatewayEndpoints().stream()
+              .filter(each -> each.region().equals(region))
               .toList();
-      routes.put(region, new Route(addresses, cluster.getTopology().getReplicaIds(region).size()));
+      List<String> addresses =
+          (gateways.isEmpty() ? cluster.getEndpoints(region) : gateways)
+              .stream().map(transport == Transport.HTTP ? Endpoint::http : Endpoint::grpc).toList();
+      routes.put(
+          region,
+          new Route(
+              addresses,
+              gateways.isEmpty()
+                  ? cluster.getTopology().getReplicaIds(region).size()
+                  : gateways.size()));
     }
     List<String> direct = cluster.getDirectEndpoints().stream().map(Endpoint::grpc).toList();
     return new TargetCluster(
         cluster, fresh, routes, direct, Transport.STREAM, cluster.readCredentials());
   }
 
-  /** Returns the replicas' HTTP addresses. A remote cluster has them only with that transport. */
+  /**
+   * Returns the HTTP addresses of the gateways, or else the replicas. A remote cluster has them
+   * only with that transport.
+   */
   List<String> getHttpAddresses() throws IOException {
-    return local == null
-        ? monitorAddresses
-        : local.getDirectEndpoints().stream().map(Endpoint::http).toList();
+    if (local == null) {
+      return monitorAddresses;
+    }
+    List<Endpoint> gateways = local.getGatewayEndpoints();
+    return (gateways.isEmpty() ? local.getDirectEndpoints() : gateways)
+        .stream().map(Endpoint::http).toList();
   }
 
   /** Returns this cluster as a load process in {@code region} sees it: with all replicas. */

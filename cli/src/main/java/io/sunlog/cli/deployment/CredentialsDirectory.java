@@ -56,12 +56,14 @@ public final class CredentialsDirectory {
 
   /** Writes the credentials of a cluster on loopback, with the default tokens. */
   public static void issueLocalCredentials(
-      CredentialPaths paths, String clusterId, List<String> replicaIds) throws IOException {
+      CredentialPaths paths, String clusterId, List<String> replicaIds, List<String> gatewayIds)
+      throws IOException {
     try {
       new CredentialsDirectory(paths)
           .issueCredentials(
               clusterId,
               replicaIds.stream().collect(Collectors.toMap(Function.identity(), _ -> List.of())),
+              gatewayIds.stream().collect(Collectors.toMap(Function.identity(), _ -> List.of())),
               DEFAULT_TOKENS,
               Duration.ofDays(DEFAULT_CERTIFICATE_DAYS));
     } catch (GeneralSecurityException e) {
@@ -74,12 +76,13 @@ public final class CredentialsDirectory {
   }
 
   /**
-   * Gives every replica a new key and certificate, creates the missing tokens of {@code grants},
-   * and revokes all others. Returns when the certificates expire.
+   * Gives every replica and gateway a new key and certificate, creates the missing tokens of {@code
+   * grants}, and revokes all others. Returns when the certificates expire.
    */
   Instant issueCredentials(
       String clusterId,
       Map<String, List<String>> hostsByReplica,
+      Map<String, List<String>> hostsByGateway,
       List<TokenGrant> grants,
       Duration lifetime)
       throws IOException, GeneralSecurityException {
@@ -87,17 +90,22 @@ public final class CredentialsDirectory {
     String trustedCertificates = authorities.formatTrustedCertificates();
     PrivateFiles.writeFile(paths.getClientCaFile(), trustedCertificates);
     Set<String> allHosts = new LinkedHashSet<>(LOOPBACK_HOSTS);
-    hostsByReplica.values().forEach(allHosts::addAll);
+    Map<String, List<String>> hostsById = new LinkedHashMap<>(hostsByReplica);
+    hostsById.putAll(hostsByGateway);
+    hostsById.values().forEach(allHosts::addAll);
     PrivateFiles.writeFile(
         paths.getClientDirectory().resolve(BROWSER_CA_FILE),
         authority.formatConstrainedCertificate(allHosts));
     String tokens = updateTokens(grants);
     Instant expiry = authority.getExpiry();
-    for (Map.Entry<String, List<String>> replica : hostsByReplica.entrySet()) {
+    for (Map.Entry<String, List<String>> replica : hostsById.entrySet()) {
       Set<String> hosts = new LinkedHashSet<>(replica.getValue());
       hosts.addAll(LOOPBACK_HOSTS);
       KeyCertificate issued = authority.issueReplicaCertificate(replica.getKey(), hosts, lifetime);
-      Path directory = paths.getReplicaDirectory(replica.getKey());
+      Path directory =
+          hostsByGateway.containsKey(replica.getKey())
+              ? paths.getGatewayDirectory(replica.getKey())
+              : paths.getReplicaDirectory(replica.getKey());
       PrivateFiles.writeFile(directory.resolve(CredentialPaths.CA_FILE), trustedCertificates);
       PrivateFiles.writeFile(directory.resolve(CredentialPaths.KEY_FILE), issued.formatKey());
       PrivateFiles.writeFile(

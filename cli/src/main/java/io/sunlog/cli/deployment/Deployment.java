@@ -1,10 +1,12 @@
 package io.sunlog.cli.deployment;
 
+import io.sunlog.bench.cluster.GatewayId;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.server.Addresses;
 import io.sunlog.server.ServerConfiguration;
+import io.sunlog.server.security.Role;
 import io.sunlog.server.security.TokenGrant;
 import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
@@ -21,11 +23,13 @@ import org.bouncycastle.util.IPAddress;
  * The content of a deployment file.
  *
  * @param replicas in the topology's order
+ * @param gateways each leaves the first of its three ports unused
  * @param clientNames further host names under which clients reach any replica
  */
 record Deployment(
     String clusterId,
     List<Replica> replicas,
+    List<Replica> gateways,
     String dataDirectory,
     List<String> clientNames,
     List<TokenGrant> tokens,
@@ -53,6 +57,7 @@ record Deployment(
             .allowKeys(
                 "cluster_id",
                 "addresses",
+                "gateways",
                 "data_directory",
                 "client_names",
                 "tokens",
@@ -64,18 +69,30 @@ record Deployment(
             replicas.stream()
                 .map(each -> new Membership.Member(each.id(), each.region()))
                 .toList());
+    List<Replica> gateways =
+        root.findValue("gateways")
+            .map(value -> parseGateways(value, topology, replicas))
+            .orElse(List.of());
+    List<TokenGrant> tokens =
+        new ArrayList<>(
+            root.findValue("tokens")
+                .map(Deployment::parseTokens)
+                .orElse(CredentialsDirectory.DEFAULT_TOKENS));
+    if (!gateways.isEmpty()
+        && tokens.stream().noneMatch(grant -> grant.name().equals(GatewayFile.TOKEN_NAME))) {
+      tokens.add(new TokenGrant(GatewayFile.TOKEN_NAME, Role.WRITE, TokenGrant.UNLIMITED_RATE));
+    }
     return new Deployment(
         root.getValue("cluster_id").asString(NodeConfiguration.MAX_CLUSTER_ID_LENGTH),
         replicas,
+        gateways,
         root.findValue("data_directory")
             .map(value -> value.asString(ServerConfiguration.MAX_PATH_LENGTH))
             .orElse(DEFAULT_DATA_DIRECTORY),
         root.findValue("client_names").map(YamlValue::asList).orElse(List.of()).stream()
             .map(name -> requireHost(name.asString(), name))
             .toList(),
-        root.findValue("tokens")
-            .map(Deployment::parseTokens)
-            .orElse(CredentialsDirectory.DEFAULT_TOKENS),
+        tokens,
         Duration.ofDays(
             root.findValue("certificate_days")
                 .map(days -> days.asInt(1, MAX_CERTIFICATE_DAYS))
@@ -87,21 +104,46 @@ record Deployment(
     addresses.allowKeys(topology.getReplicaIds().toArray(String[]::new));
     List<Replica> replicas = new ArrayList<>();
     for (Topology.Replica member : topology.replicas()) {
-      YamlValue value = addresses.getValue(member.id());
-      InetSocketAddress address = Addresses.parseAddress(value);
-      String host = requireHost(address.getHostString(), value);
-      if (address.getPort() + HTTP_PORT_OFFSET > Addresses.MAX_PORT) {
-        throw value.createTypeError("a port that leaves the next two for gRPC and HTTP");
-      }
-      for (Replica other : replicas) {
-        if (other.host().equalsIgnoreCase(host)
-            && Math.abs(other.port() - address.getPort()) <= HTTP_PORT_OFFSET) {
-          throw value.createError("its three ports overlap those of " + other.id());
-        }
-      }
-      replicas.add(new Replica(member.id(), member.region(), host, address.getPort()));
+      replicas.add(
+          parseServer(member.id(), member.region(), addresses.getValue(member.id()), replicas));
     }
     return replicas;
+  }
+
+  private static List<Replica> parseGateways(
+      YamlValue addresses, Topology topology, List<Replica> replicas) {
+    List<Replica> servers = new ArrayList<>(replicas);
+    addresses
+        .asMap()
+        .forEach(
+            (id, value) -> {
+              GatewayId parsed =
+                  GatewayId.parseId(id, topology)
+                      .orElseThrow(
+                          () ->
+                              value.createError(
+                                  "a gateway's id must be REGION-gateway-N, with one of the regions"
+                                      + " "
+                                      + topology.getRegions()));
+              servers.add(parseServer(id, parsed.region(), value, servers));
+            });
+    return servers.subList(replicas.size(), servers.size());
+  }
+
+  private static Replica parseServer(
+      String id, String region, YamlValue value, List<Replica> others) {
+    InetSocketAddress address = Addresses.parseAddress(value);
+    String host = requireHost(address.getHostString(), value);
+    if (address.getPort() + HTTP_PORT_OFFSET > Addresses.MAX_PORT) {
+      throw value.createTypeError("a port that leaves the next two for gRPC and HTTP");
+    }
+    for (Replica other : others) {
+      if (other.host().equalsIgnoreCase(host)
+          && Math.abs(other.port() - address.getPort()) <= HTTP_PORT_OFFSET) {
+        throw value.createError("its three ports overlap those of " + other.id());
+      }
+    }
+    return new Replica(id, region, host, address.getPort());
   }
 
   private static String requireHost(String host, YamlValue position) {

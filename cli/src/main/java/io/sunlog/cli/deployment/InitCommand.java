@@ -89,18 +89,16 @@ public final class InitCommand implements Callable<Integer> {
     if (rotationStep != null) {
       credentials.getAuthorities().rotateAuthority(rotationStep, deployment.clusterId());
     }
-    Map<String, List<String>> hostsByReplica = new LinkedHashMap<>();
-    for (Deployment.Replica replica : deployment.replicas()) {
-      hostsByReplica.put(
-          replica.id(),
-          Stream.concat(Stream.of(replica.host()), deployment.clientNames().stream()).toList());
-    }
     Instant expiry =
         credentials.issueCredentials(
             deployment.clusterId(),
-            hostsByReplica,
+            collectHosts(deployment, deployment.replicas()),
+            collectHosts(deployment, deployment.gateways()),
             deployment.tokens(),
             deployment.certificateLifetime());
+    for (Deployment.Replica gateway : deployment.gateways()) {
+      GatewayFile.writeFiles(paths, deployment, gateway);
+    }
     LogId logId = loadLogId();
     for (Deployment.Replica replica : deployment.replicas()) {
       Path directory = paths.getReplicaDirectory(replica.id());
@@ -133,6 +131,17 @@ public final class InitCommand implements Callable<Integer> {
     credentials.getAuthorities().completeStep();
     json.printResult(spec.commandLine().getOut(), summary, formatSummary(summary));
     return 0;
+  }
+
+  private static Map<String, List<String>> collectHosts(
+      Deployment deployment, List<Deployment.Replica> servers) {
+    Map<String, List<String>> hostsById = new LinkedHashMap<>();
+    for (Deployment.Replica server : servers) {
+      hostsById.put(
+          server.id(),
+          Stream.concat(Stream.of(server.host()), deployment.clientNames().stream()).toList());
+    }
+    return hostsById;
   }
 
   /** Creates the id in the first run. Returns null for a cluster from a release without log ids. */
@@ -192,6 +201,7 @@ public final class InitCommand implements Callable<Integer> {
     return """
     Wrote %1$s for the cluster %2$s. Its certificates expire at %3$s.
       replicas/ID/  copy to that replica's machine, and run: sunlog serve --config sunlog.yaml
+      gateways/ID/  if any: likewise, with: sunlog gateway --config sunlog.yaml
       hosts         each replica's id and host, one to a line
       client/       ca.crt, endpoints and one file for each token; give a client only its own token
       authority/    signs the certificates; keep it off the replicas, and back it up\

@@ -14,7 +14,7 @@ import org.yaml.snakeyaml.Yaml;
 final class ReplicaFile {
   static final String NAME = "sunlog.yaml";
 
-  private static final String HEADER =
+  static final String HEADER =
       "# Written by sunlog init. To change it, edit the deployment file and run init again.\n";
 
   private ReplicaFile() {}
@@ -50,7 +50,7 @@ final class ReplicaFile {
   }
 
   /** Selects all interfaces, because behind NAT the address that peers use is on none of them. */
-  private static String selectListenHost(String host) {
+  static String selectListenHost(String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress()) {
       return host;

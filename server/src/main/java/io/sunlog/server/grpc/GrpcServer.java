@@ -15,7 +15,7 @@ import io.netty.handler.ssl.SslContext;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.ClientSecurity;
-import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.ApiService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledFuture;
@@ -56,10 +56,7 @@ public final class GrpcServer implements AutoCloseable {
 
   /** Listens on {@code address}. */
   public GrpcServer(
-      InetSocketAddress address,
-      RequestService service,
-      ClientNetwork network,
-      ClientSecurity security)
+      InetSocketAddress address, ApiService service, ClientNetwork network, ClientSecurity security)
       throws IOException {
     HealthStatusManager health = new HealthStatusManager();
     updateHealth(health, service);
@@ -122,7 +119,7 @@ public final class GrpcServer implements AutoCloseable {
     builder.addService(ServerInterceptors.useInputStreamMessages(service.bindService()));
   }
 
-  private static void updateHealth(HealthStatusManager health, RequestService service) {
+  private static void updateHealth(HealthStatusManager health, ApiService service) {
     ServingStatus status = service.isReady() ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
     health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
     health.setStatus(SunlogGrpc.SERVICE_NAME, status);

@@ -19,8 +19,8 @@ import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
-import io.sunlog.server.service.RequestHandler;
-import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.ApiService;
+import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.service.ResponseSink;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -35,11 +35,11 @@ final class SunlogService implements BindableService {
   private static final MethodDescriptor<Message, InputStream> STREAM_SEATS =
       UnaryCall.convertMethod(SunlogGrpc.getStreamSeatsMethod());
 
-  private final RequestService service;
+  private final ApiService service;
   private final ClientNetwork network;
   private final Set<BatchStream> openStreams = ConcurrentHashMap.newKeySet();
 
-  SunlogService(RequestService service, ClientNetwork network) {
+  SunlogService(ApiService service, ClientNetwork network) {
     this.service = service;
 
     this.network = network;
@@ -92,7 +92,7 @@ final class SunlogService implements BindableService {
 
   private BatchStream.BatchExecutor createBatchExecutor(ResponseSink sink) {
     Caller caller = AuthenticationInterceptor.getCaller();
-    RequestHandler handler = service.createHandler(sink, getAccount());
+    RequestExecutor handler = service.createHandler(sink, getAccount());
     return batch -> handler.startBatch(caller, batch);
   }
 
@@ -125,7 +125,7 @@ final class SunlogService implements BindableService {
     BackupCall receiver = new BackupCall((ServerCallStreamObserver<Response>) call, caller);
     Response.Builder refusal = caller.admitOperation(Role.ADMIN, "backup");
     if (refusal == null) {
-      service.getBackupService().streamBackup(request, receiver);
+      service.streamBackup(request, receiver);
     } else {
       receiver.sendResponse(refusal.build());
       receiver.endStream();

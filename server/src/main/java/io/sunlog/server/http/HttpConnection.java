@@ -22,10 +22,9 @@ import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
+import io.sunlog.server.service.ApiService;
 import io.sunlog.server.service.CoalescedTask;
-import io.sunlog.server.service.FeedService;
-import io.sunlog.server.service.RequestHandler;
-import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.service.ResponseSink;
 import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.EncodedFields;
@@ -71,8 +70,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private static final byte[] CONTINUE_RESPONSE =
       "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
 
-  private final RequestHandler handler;
-  private final FeedService feed;
+  private final RequestExecutor handler;
+  private final ApiService service;
   private final StreamHub streams;
   private final Map<String, HttpResource> resources;
   private final HttpAccessControl accessControl;
@@ -158,7 +157,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   }
 
   HttpConnection(
-      RequestService service,
+      ApiService service,
       Map<String, HttpResource> resources,
       HttpAccessControl accessControl,
       ConnectionLimiter limiter,
@@ -174,7 +173,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     channel = connection.getChannel();
     advanceTask = new CoalescedTask(channel.eventLoop(), this::advanceExchanges);
     handler = service.createHandler(this, account);
-    feed = service.getFeedService();
+    this.service = service;
     streams = service.getStreamHub();
   }
 
@@ -197,7 +196,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       exchange.headCharge.addBytes(JSON_EXPANSION_FACTOR * response.getSerializedSize());
       // A page's JSON would stall this event loop's other connections for milliseconds.
       awaitResponse(
-          exchange, feed.convertPage(response, page -> HttpResponses.encodeResponse(page, true)));
+          exchange,
+          service.convertPage(response, page -> HttpResponses.encodeResponse(page, true)));
     } else {
       ResponseSink.super.addResponse(requestId, response);
     }

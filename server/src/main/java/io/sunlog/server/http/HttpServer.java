@@ -11,7 +11,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.ClientSecurity;
-import io.sunlog.server.service.RequestService;
+import io.sunlog.server.service.ApiService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -26,7 +26,7 @@ public final class HttpServer implements AutoCloseable {
   /** Listens on {@code address}. {@code resources} maps paths to what is served besides the API. */
   public HttpServer(
       InetSocketAddress address,
-      RequestService service,
+      ApiService service,
       Map<String, HttpResource> resources,
       ClientNetwork network,
       ClientSecurity security)

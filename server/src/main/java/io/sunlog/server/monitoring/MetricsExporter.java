@@ -47,8 +47,12 @@ public final class MetricsExporter {
 
   public byte[] scrapeMetrics() {
     if (registry == null) {
-      registry = createRegistry();
+      registry = createRegistry(this::collectMetrics);
     }
+    return formatMetrics(registry);
+  }
+
+  static byte[] formatMetrics(PrometheusRegistry registry) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(output, registry.scrape());
@@ -58,14 +62,20 @@ public final class MetricsExporter {
     return output.toByteArray();
   }
 
-  private PrometheusRegistry createRegistry() {
+  static PrometheusRegistry createRegistry(MultiCollector collector) {
     PrometheusRegistry created = new PrometheusRegistry();
     ProcessMetrics.builder().register(created);
     JvmMemoryMetrics.builder().register(created);
     JvmBufferPoolMetrics.builder().register(created);
     JvmGarbageCollectorMetrics.builder().register(created);
-    created.register((MultiCollector) this::collectMetrics);
+    created.register(collector);
     return created;
+  }
+
+  static void writeStreamMetrics(StreamHub streams, MetricWriter metrics) {
+    metrics.addGauge("seat_streams", "Open seat streams.", streams.getWatcherCount());
+    metrics.addGauge(
+        "feed_streams", "Open streams of the change feed.", streams.getLogFollowerCount());
   }
 
   private MetricSnapshots collectMetrics() {
@@ -77,9 +87,7 @@ public final class MetricsExporter {
                 "region", configuration.membership().getRegion(configuration.self())));
     ReplicaStatus status = node.getStatus();
     new ReplicaMetrics(node, configuration, status, metrics).writeMetrics();
-    metrics.addGauge("seat_streams", "Open seat streams.", streams.getWatcherCount());
-    metrics.addGauge(
-        "feed_streams", "Open streams of the change feed.", streams.getLogFollowerCount());
+    writeStreamMetrics(streams, metrics);
     Explanation explanation =
         status.role() == ReplicaStatus.Role.LEADER
             ? explanations.awaitFreshExplanation(EXPLANATION_TIMEOUT)

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Admits and translates the requests of one connection or call, and their outcomes, on its event
  * loop.
  */
-public final class RequestHandler {
+public final class RequestHandler implements RequestExecutor {
   private static final Set<OperationCase> CREDIT_FREE_OPERATIONS =
       EnumSet.of(
           OperationCase.GET_STATUS,
@@ -107,10 +107,7 @@ public final class RequestHandler {
     counter = network.getCurrentLoopCounter();
   }
 
-  /**
-   * Returns a function that starts the next request of {@code batch}, and returns false if there is
-   * none. The sink gets exactly one response for each.
-   */
+  @Override
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
     BatchClock clock = service.createClock(batch.getHeader());
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(batch.getHeader().getTimeoutMs());
@@ -137,7 +134,7 @@ public final class RequestHandler {
     };
   }
 
-  /** Gives the sink exactly one response. */
+  @Override
   public void executeRequest(Caller caller, io.sunlog.api.v1.Request request, long requestId) {
     // A stale read needs no credit. The submitter admits it, or its linearizable replacement.
     if (StalenessField.readFrom(request) > 0
@@ -206,7 +203,7 @@ public final class RequestHandler {
     }
   }
 
-  /** See {@link RequestService#recordOverload}. */
+  @Override
   public void recordOverload() {
     service.recordOverload();
   }

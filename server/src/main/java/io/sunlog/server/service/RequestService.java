@@ -1,5 +1,6 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.model.quorum.Membership;
@@ -21,12 +22,14 @@ import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import java.time.Instant;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Executes API requests on a replica, for the client event loops. It never blocks. */
-public final class RequestService {
+public final class RequestService implements ApiService {
   private final SunlogNode node;
 
   private final FeedService feed;
@@ -66,28 +69,32 @@ public final class RequestService {
     changes = new ChangeTranslator(configuration.clusterId(), membership);
   }
 
-  public BackupService getBackupService() {
-    return backups;
+  @Override
+  public void streamBackup(BackupRequest request, BackupService.Receiver receiver) {
+    backups.streamBackup(request, receiver);
   }
 
-  public FeedService getFeedService() {
-    return feed;
+  @Override
+  public <T> CompletableFuture<T> convertPage(Response page, Function<Response, T> converter) {
+    return feed.convertPage(page, converter);
   }
 
+  @Override
   public StreamHub getStreamHub() {
     return streams;
   }
 
+  @Override
   public boolean isReady() {
     return HealthChecks.checkReadiness(node) == null;
   }
 
-  /** Returns the handler of a connection or call of the calling event loop. */
+  @Override
   public RequestHandler createHandler(ResponseSink sink, MemoryAccount account) {
     return new RequestHandler(this, getSubmitter(), requests, network, sink, account);
   }
 
-  /** Counts the outcome "overloaded" of a request that is not known to be a read or a write. */
+  @Override
   public void recordOverload() {
     node.getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
   }

@@ -1,0 +1,155 @@
+package io.sunlog.server.gateway;
+
+import io.netty.channel.EventLoop;
+import io.sunlog.api.v1.BackupRequest;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReplicaStatus;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.ClientOptions;
+import io.sunlog.client.ReplicaView;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.network.PollPacer;
+import io.sunlog.server.service.ApiService;
+import io.sunlog.server.service.BackupService;
+import io.sunlog.server.service.RequestExecutor;
+import io.sunlog.server.service.RequestForwarder;
+import io.sunlog.server.service.ResponseSink;
+import io.sunlog.server.stream.StreamHub;
+import io.sunlog.server.translation.Responses;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Executes API requests at the replicas, through one client that batches and retries them. */
+public final class GatewayService implements ApiService, StreamHub.FailureRecorder, AutoCloseable {
+  private final SunlogClient client;
+  private final ClientNetwork network;
+  private final StreamHub streams;
+  private final String gatewayId;
+  private final Map<Outcome, LongAdder> outcomeCounts = new EnumMap<>(Outcome.class);
+  private volatile boolean draining;
+
+  public GatewayService(String gatewayId, ClientOptions upstream, ClientNetwork network) {
+    this.gatewayId = gatewayId;
+    for (Outcome outcome : EnumSet.range(Outcome.OUTCOME_OK, Outcome.OUTCOME_UNKNOWN)) {
+      outcomeCounts.put(outcome, new LongAdder());
+    }
+    this.network = network;
+    client = SunlogClient.connect(upstream);
+    streams = new StreamHub(new UpstreamSource(client), network, this);
+  }
+
+  @Override
+  public RequestExecutor createHandler(ResponseSink sink, MemoryAccount account) {
+    EventLoop loop = (EventLoop) network.getCurrentEventLoop();
+    PollPacer.LoopCounter counter = network.getCurrentLoopCounter();
+    return new RequestForwarder(
+        (request, callback) -> forwardRequest(request, loop, counter, callback),
+        this::recordOverload,
+        sink,
+        account);
+  }
+
+  private void forwardRequest(
+      Request request, EventLoop loop, PollPacer.LoopCounter counter, Consumer<Response> callback) {
+    if (request.hasGetStatus()) {
+      callback.accept(createStatus());
+      return;
+    }
+    counter.recordRequest();
+    client.forwardRequest(
+        request,
+        (_, response) ->
+            loop.execute(
+                () -> {
+                  counter.recordReply();
+                  recordOutcome(response.getOutcome());
+                  callback.accept(response);
+                }));
+  }
+
+  /** Returns the nearest replica's latest status, so that clients' probes cause no request. */
+  private Response createStatus() {
+    List<ReplicaView> replicas = client.getReachableReplicas();
+    ReplicaStatus.Builder status =
+        replicas.isEmpty()
+            ? ReplicaStatus.newBuilder().setNotReadyReason("no replica is reachable")
+            : replicas.getFirst().status().toBuilder();
+    if (draining) {
+      status.setReady(false).setNotReadyReason("draining");
+    }
+    return Responses.createOk().setStatus(status.setId(gatewayId).setRole("gateway")).build();
+  }
+
+  private void recordOutcome(Outcome outcome) {
+    LongAdder count = outcomeCounts.get(outcome);
+    if (count != null) {
+      count.increment();
+    }
+  }
+
+  /** Returns the number of responses by the API's name of their outcome. */
+  public Map<String, Long> getOutcomeCounts() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    outcomeCounts.forEach(
+        (outcome, count) ->
+            counts.put(Responses.formatName(outcome).replace("outcome_", ""), count.sum()));
+    return counts;
+  }
+
+  @Override
+  public StreamHub getStreamHub() {
+    return streams;
+  }
+
+  @Override
+  public void streamBackup(BackupRequest request, BackupService.Receiver receiver) {
+    receiver.sendResponse(
+        Responses.createInvalid(Responses.NOT_ENABLED, "a gateway serves no backup; use a replica")
+            .build());
+    receiver.endStream();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> convertPage(Response page, Function<Response, T> converter) {
+    return CompletableFuture.supplyAsync(() -> converter.apply(page));
+  }
+
+  @Override
+  public boolean isReady() {
+    return !draining
+        && client.getReachableReplicas().stream().anyMatch(view -> view.status().getReady());
+  }
+
+  @Override
+  public void recordOverload() {
+    recordOutcome(Outcome.OUTCOME_UNKNOWN);
+  }
+
+  @Override
+  public void recordTimeout() {
+    recordOutcome(Outcome.OUTCOME_UNKNOWN);
+  }
+
+  public void startDrain() {
+    draining = true;
+  }
+
+  public int getInFlightCount() {
+    return client.getInFlightCount();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

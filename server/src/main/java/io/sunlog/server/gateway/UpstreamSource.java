@@ -1,0 +1,99 @@
+package io.sunlog.server.gateway;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Response;
+import io.sunlog.client.ChangeFeed;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.client.SunlogException;
+import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.service.RequestForwarder;
+import io.sunlog.server.stream.StreamSource;
+import io.sunlog.server.translation.Responses;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Feeds a gateway's streams from one upstream stream for each topic. */
+record UpstreamSource(SunlogClient client) implements StreamSource {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The index of a feed page is a barrier, unlike that of an inventory read. */
+  @Override
+  public CompletableFuture<Response> submitBarrier() {
+    return requestPage(ReadLogRequest.newBuilder().setLimit(1).build());
+  }
+
+  @Override
+  public Subscription followSeats(String eventId, long resumeIndex, SeatListener listener) {
+    UpstreamSeats seats = new UpstreamSeats(client, eventId, listener);
+    seats.openStream();
+    return seats;
+  }
+
+  @Override
+  public Subscription followLog(LogListener listener) {
+    return Thread.ofPlatform().name("sunlog-upstream-feed").daemon().start(() -> copyFeed(listener))
+        ::interrupt;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Response>> readPage(
+      ReadLogRequest request, long committedIndex, MemoryAccount.Charge charge) {
+    return requestPage(request)
+        .thenApply(
+            page -> Optional.of(page).filter(_ -> charge.trySetBytes(page.getSerializedSize())));
+  }
+
+  private CompletableFuture<Response> requestPage(ReadLogRequest request) {
+    CompletableFuture<Response> page = new CompletableFuture<>();
+    client.forwardRequest(
+        Request.newBuilder().setReadLog(request).build(),
+        (_, response) -> page.complete(RequestForwarder.translateFailure(response)));
+    return page;
+  }
+
+  private void copyFeed(LogListener listener) {
+    Response barrier = submitBarrier().join();
+    if (barrier.getOutcome() != Outcome.OUTCOME_OK) {
+      listener.endStreams(barrier);
+      return;
+    }
+    listener.appendEntries(barrier.getIndex() + 1, List.of());
+    try (ChangeFeed feed = client.openChangeFeed(barrier.getIndex() + 1)) {
+      while (!Thread.interrupted()) {
+        List<LogEntry> entries = feed.pollEntries(POLL_TIMEOUT);
+        if (!entries.isEmpty()) {
+          listener.appendEntries(
+              entries.getFirst().getIndex(),
+              entries.stream()
+                  .map(entry -> new EncodedEntry(findEventId(entry), entry.toByteString()))
+                  .toList());
+        }
+      }
+    } catch (InterruptedException cancelled) {
+      Thread.currentThread().interrupt();
+    } catch (SunlogException failure) {
+      // The followers reconnect, and read any gap from a replica.
+      listener.endStreams(
+          Responses.createUnknown(Responses.TIMEOUT, String.valueOf(failure.getMessage())).build());
+    }
+  }
+
+  private static String findEventId(LogEntry entry) {
+    if (!entry.hasWrite()) {
+      return entry.getExpiry().getEventId();
+    }
+    Request request = entry.getWrite().getRequest();
+    FieldDescriptor operation =
+        Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
+    FieldDescriptor field =
+        operation == null ? null : operation.getMessageType().findFieldByName("event_id");
+    return field == null ? "" : (String) ((Message) request.getField(operation)).getField(field);
+  }
+}

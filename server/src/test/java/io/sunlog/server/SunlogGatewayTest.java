@@ -1,0 +1,231 @@
+package io.sunlog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SeatUpdate;
+import io.sunlog.api.v1.Section;
+import io.sunlog.client.ChangeFeed;
+import io.sunlog.client.ClientOptions;
+import io.sunlog.client.Inventory;
+import io.sunlog.client.SeatStates;
+import io.sunlog.client.SeatStream;
+import io.sunlog.client.SunlogClient;
+import io.sunlog.client.Transport;
+import io.sunlog.node.transport.LoopbackAddresses;
+import io.sunlog.server.security.ClientSecurity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Uses whole clusters in this process through their gateways. */
+@Timeout(120)
+class SunlogGatewayTest {
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private final List<SunlogServer> servers = new ArrayList<>();
+  private final List<String> replicaAddresses = new ArrayList<>();
+  private final List<SunlogGateway> gateways = new ArrayList<>();
+  private final List<GatewayConfiguration> configurations = new ArrayList<>();
+  private final List<String> replicaIds = new ArrayList<>();
+  @TempDir Path directory;
+
+  private static final class Watcher implements SeatStream.Listener {
+    final SeatStates seats = new SeatStates();
+    final CompletableFuture<Response> end = new CompletableFuture<>();
+
+    @Override
+    public void onUpdate(long index, SeatUpdate update) {
+      seats.applyUpdate(update);
+    }
+
+    @Override
+    public void onEnd(Response cause) {
+      end.complete(cause);
+    }
+
+    void waitForStates(String expected) {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() -> assertThat(seats.getStates()).isEqualTo(expected));
+    }
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void servesRequestsSeatsAndTheFeed(Transport transport) throws Exception {
+    startCluster(1, 1);
+    SunlogClient client = connectClient(transport);
+    Inventory inventory = client.getInventory();
+    assertThat(startWatcher(client).end.get().getReason()).isEqualTo("event_not_found");
+
+    createEvent(inventory, "gala");
+    Watcher watcher = startWatcher(client);
+    watcher.waitForStates("ffff");
+    ChangeFeed feed = client.openChangeFeed(ReadLogRequest.newBuilder().setEvent("gala").build());
+    resources.push(feed);
+    assertThat(pollEntries(feed, 1).getFirst().getWrite().getRequest().hasCreateEvent()).isTrue();
+
+    createEvent(inventory, "other");
+    String orderId = inventory.createOrder(createOrder(1)).getValueOrThrow().getOrderId();
+    watcher.waitForStates("fsff");
+    assertThat(inventory.getSeat("gala", 1).getValueOrThrow().getOrderId()).isEqualTo(orderId);
+    assertThat(pollEntries(feed, 1))
+        .extracting(entry -> entry.getWrite().getResult().getOrderResult().getOrderId())
+        .containsExactly(orderId);
+
+    // This watcher's barrier is past the event's last change.
+    inventory.appendRecord(ByteString.copyFromUtf8("x")).getValueOrThrow();
+    startWatcher(client).waitForStates("fsff");
+  }
+
+  @Test
+  void keepsTheIdentityOfAWrite() throws Exception {
+    startCluster(1, 2);
+    try (RawHttpClient first = new RawHttpClient(configurations.get(0).httpAddress());
+        RawHttpClient second = new RawHttpClient(configurations.get(1).httpAddress())) {
+      String clientId = first.sendPost("/v1/clients", "").body().get("client_id").asText();
+      String body = "{\"client_id\": \"" + clientId + "\", \"sequence\": 1, \"data\": \"eA==\"}";
+      var answer = first.sendPost("/v1/log", body);
+
+      assertThat(answer.status()).isEqualTo(200);
+      assertThat(second.sendPost("/v1/log", body).body()).isEqualTo(answer.body());
+      var anonymous = second.sendPost("/v1/log", "{\"data\": \"eA==\"}");
+      assertThat(anonymous.status()).isEqualTo(400);
+      assertThat(anonymous.body().get("message").asText()).contains("client_id");
+      assertThat(second.sendGet("/v1/status").body().get("id").asText()).isEqualTo("gateway-1");
+    }
+  }
+
+  @Test
+  void continuesWithoutAReplicaAndADrainedGateway() throws Exception {
+    startCluster(3, 2);
+    SunlogClient client = connectClient(Transport.STREAM);
+    Inventory inventory = client.getInventory();
+    createEvent(inventory, "gala");
+    Watcher watcher = startWatcher(client);
+    watcher.waitForStates("ffff");
+
+    String leader = client.getAdmin().getStatus().get().getValueOrThrow().getLeader();
+    servers.get(replicaIds.indexOf(leader)).close();
+    inventory.createOrder(createOrder(0)).getValueOrThrow();
+    gateways.getFirst().drainAndClose();
+    inventory.createOrder(createOrder(3)).getValueOrThrow();
+
+    watcher.waitForStates("sffs");
+  }
+
+  @Test
+  void refusesAnUpstreamTokenWithoutSecurity() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("gateway.yaml"),
+            """
+            cluster_id: test
+            gateway_id: a-gateway-1
+            listen: {grpc: "127.0.0.1:1", http: "127.0.0.1:2"}
+            replicas: ["127.0.0.1:3"]
+            token_file: admin.token
+            """);
+
+    assertThatThrownBy(() -> GatewayConfiguration.load(file, /* insecure= */ true))
+        .hasMessageContainingAll("token_file", "needs a security section");
+  }
+
+  private void startCluster(int replicaCount, int gatewayCount) throws IOException {
+    for (ServerConfiguration replica : TestConfigurations.createCluster(directory, replicaCount)) {
+      servers.add(SunlogServer.start(replica));
+      resources.push(servers.getLast());
+      replicaIds.add(replica.node().getReplicaId());
+      replicaAddresses.add(Addresses.formatAddress(replica.grpcAddress()));
+    }
+    for (int index = 0; index < gatewayCount; index++) {
+      List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(2);
+      configurations.add(
+          new GatewayConfiguration(
+              "test",
+              "gateway-" + index,
+              addresses.get(0),
+              addresses.get(1),
+              ClientSecurity.NONE,
+              replicaAddresses,
+              null));
+      gateways.add(new SunlogGateway(configurations.getLast()));
+      resources.push(gateways.getLast());
+      try (RawHttpClient http = new RawHttpClient(addresses.get(1))) {
+        await().atMost(Duration.ofSeconds(60)).until(() -> http.sendGet("/readyz").status() == 200);
+      }
+    }
+  }
+
+  private SunlogClient connectClient(Transport transport) {
+    List<String> addresses =
+        configurations.stream()
+            .map(each -> transport == Transport.HTTP ? each.httpAddress() : each.grpcAddress())
+            .map(Addresses::formatAddress)
+            .toList();
+    SunlogClient client =
+        SunlogClient.connect(new ClientOptions(addresses).setTransport(transport));
+    resources.push(client);
+    return client;
+  }
+
+  private Watcher startWatcher(SunlogClient client) {
+    Watcher watcher = new Watcher();
+    resources.push(client.openSeatStream("gala", watcher));
+    return watcher;
+  }
+
+  private static List<LogEntry> pollEntries(ChangeFeed feed, int count)
+      throws InterruptedException {
+    List<LogEntry> entries = new ArrayList<>();
+    while (entries.size() < count) {
+      entries.addAll(feed.pollEntries(Duration.ofSeconds(1)));
+    }
+    return entries;
+  }
+
+  private static void createEvent(Inventory inventory, String eventId) {
+    inventory
+        .createEvent(
+            CreateEventRequest.newBuilder()
+                .setEventId(eventId)
+                .addSections(Section.newBuilder().setName("floor").setSeats(4))
+                .build())
+        .getValueOrThrow();
+  }
+
+  private static CreateOrderRequest createOrder(int seat) {
+    return CreateOrderRequest.newBuilder()
+        .setEventId("gala")
+        .setBuyer("ana")
+        .addSeats(seat)
+        .build();
+  }
+}
