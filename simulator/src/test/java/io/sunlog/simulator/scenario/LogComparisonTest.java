@@ -5,14 +5,18 @@ import static io.sunlog.core.state.context.ProtocolEvent.UNRELATED_EPOCH_DETECTE
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Logs of one anonymous epoch without a fork. {@link RevertedMachineTest} has the forks. */
+/** Logs of one anonymous epoch. {@link RevertedMachineTest} has the forks that end a log. */
 class LogComparisonTest extends Scenario {
   @BeforeEach
   void useSmallLimits() {
@@ -67,6 +71,36 @@ class LogComparisonTest extends Scenario {
     healCluster();
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
     healAndCheckHistory();
+  }
+
+  /**
+   * Two runs with equal seeds differ in one order. They give tokyo-1 the directory of a replica
+   * that has applied a forked entry, and then the same entries as its peers.
+   */
+  @Test
+  @ExpectedToFail(value = "WRONG-160", withExceptions = AssertionError.class)
+  void replicaThatDivergedUnderAnEarlierReleaseSellsNoSeatTwice() throws IOException {
+    runEarlierReleaseWithSale(SEAT + 1);
+    MemoryFileSystem divergedDisk = getReplica(TOKYO_1).copyDisk();
+    runEarlierReleaseWithSale(SEAT);
+    getReplica(TOKYO_1).rollBackDisk(divergedDisk);
+    getReplica(TOKYO_1).expectFailure();
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    cluster.runFor(ofSeconds(5));
+    Call secondSale = submitOrder(TOKYO_1, SEAT);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
+    assertThat(secondSale.isOk()).isFalse();
+  }
+
+  private void runEarlierReleaseWithSale(int seat) throws IOException {
+    builder.setFeedRetentionBytes(4 << 20);
+    startCluster();
+    sellSeat(TOKYO_1, seat);
+    appendRecords(TOKYO_1);
+    stopEarlierRelease();
   }
 
   private void appendRecords(int gateway) {
