@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three healthy replicas behind links of 1 MB/s, on which probes wait behind a large message. */
 class LargeMessageTest extends ClientFixture {
@@ -132,7 +133,7 @@ class LargeMessageTest extends ClientFixture {
 
   @Test
   void smallRequestsLeaveAConnectionThatFallsSilentDuringAnUpload() {
-    SimulatedClient client = startUploadOnFailingConnection();
+    SimulatedClient client = startUploadOnFailingConnection(Transport.STREAM);
 
     client.onlyRequest = null;
     client.runLoad(10, 1);
@@ -146,7 +147,7 @@ class LargeMessageTest extends ClientFixture {
 
   @Test
   void uploadOnAConnectionThatFallsSilentSucceedsWithinItsTimeout() {
-    SimulatedClient client = startUploadOnFailingConnection();
+    SimulatedClient client = startUploadOnFailingConnection(Transport.STREAM);
 
     client.runLoad(15_000, 0);
 
@@ -157,7 +158,26 @@ class LargeMessageTest extends ClientFixture {
 
   @Test
   void uploadOnAConnectionThatFallsSilentSucceedsWithinTenSeconds() {
-    SimulatedClient client = startUploadOnFailingConnection();
+    SimulatedClient client = startUploadOnFailingConnection(Transport.STREAM);
+
+    client.runLoad(10_000, 0);
+
+    assertUploadSucceeded(client);
+  }
+
+  @Test
+  void httpUploadOnAConnectionThatFallsSilentSucceedsWithinItsTimeout() {
+    SimulatedClient client = startUploadOnFailingConnection(Transport.HTTP);
+
+    client.runLoad(15_000, 0);
+
+    assertUploadSucceeded(client);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-73", withExceptions = AssertionError.class)
+  void httpUploadOnAConnectionThatFallsSilentSucceedsWithinTenSeconds() {
+    SimulatedClient client = startUploadOnFailingConnection(Transport.HTTP);
 
     client.runLoad(10_000, 0);
 
@@ -236,7 +256,12 @@ class LargeMessageTest extends ClientFixture {
 
   /** Returns a client of 700 kB requests. The upload time applies to the two near replicas. */
   private static SimulatedClient createUploadingClient(long uploadNanosPerByte) {
-    SimulatedClient client = new SimulatedClient();
+    return createUploadingClient(Transport.STREAM, uploadNanosPerByte);
+  }
+
+  private static SimulatedClient createUploadingClient(
+      Transport transport, long uploadNanosPerByte) {
+    SimulatedClient client = new SimulatedClient(options -> options.setTransport(transport));
     Request.Builder request = Request.newBuilder();
     request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[700_000]));
     client.onlyRequest = request.build();
@@ -246,8 +271,8 @@ class LargeMessageTest extends ClientFixture {
   }
 
   /** Only the leader is reachable, and its connection falls silent during the upload. */
-  private static SimulatedClient startUploadOnFailingConnection() {
-    SimulatedClient client = createUploadingClient(0);
+  private static SimulatedClient startUploadOnFailingConnection(Transport transport) {
+    SimulatedClient client = createUploadingClient(transport, 0);
     client.neighbor.killProcess();
     client.far.killProcess();
     client.runLoad(1_000, 0);

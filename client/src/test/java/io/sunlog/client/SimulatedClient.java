@@ -41,10 +41,12 @@ final class SimulatedClient {
 
   SimulatedClient(UnaryOperator<ClientOptions> customizer) {
     channel.freezeTime();
+    ClientOptions options =
+        customizer.apply(new ClientOptions(List.of("leader:1", "neighbor:2", "far:3")));
     dispatcher =
         new Dispatcher(
-            customizer.apply(new ClientOptions(List.of("leader:1", "neighbor:2", "far:3"))),
-            new ConnectionFactory(Transport.STREAM, endpoint -> 1, loop, loop, null, false),
+            options,
+            new ConnectionFactory(options.getTransport(), endpoint -> 1, loop, loop, null, false),
             (endpoint, listener) -> replicas.get(endpoint.port() - 1).openConnection(listener));
     for (int routingKey = 0; routingKey < 2; routingKey++) {
       var state = new SessionState("client-" + routingKey, 1);

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
@@ -19,7 +20,9 @@ import java.net.Socket;
 /** An HTTP/2 connection that can leave messages incomplete. It never enlarges a window. */
 final class RawGrpcClient {
   private final Socket socket;
+  private final ByteBuf unsentFrames = Unpooled.buffer();
   private int lastStreamId = -1;
+  private boolean buffering;
 
   RawGrpcClient(Socket socket) throws IOException {
     this.socket = socket;
@@ -57,8 +60,30 @@ final class RawGrpcClient {
     sendFrame(Http2FrameTypes.DATA, new Http2Flags(), streamId, data);
   }
 
+  /** Sends the only {@code request} of a call, and half-closes it. */
+  void sendLastMessage(int streamId, byte[] request) throws IOException {
+    ByteBuf message = Unpooled.buffer().writeByte(0).writeInt(request.length).writeBytes(request);
+    sendFrame(
+        Http2FrameTypes.DATA,
+        new Http2Flags().endOfStream(true),
+        streamId,
+        ByteBufUtil.getBytes(message));
+  }
+
+  /** Sends the frame with which a stub ends a call at its deadline. */
+  void cancelCall(int streamId) throws IOException {
+    byte[] errorCode = ByteBufUtil.getBytes(Unpooled.copyInt((int) Http2Error.CANCEL.code()));
+    sendFrame(Http2FrameTypes.RST_STREAM, new Http2Flags(), streamId, errorCode);
+  }
+
+  /** Defers all frames to one write in the next {@link #exchangeSettings}. */
+  void startBuffering() {
+    buffering = true;
+  }
+
   /** Returns once the server has processed all earlier frames, or throws if it has closed. */
   void exchangeSettings() throws IOException {
+    buffering = false;
     sendFrame(Http2FrameTypes.SETTINGS, new Http2Flags(), 0, new byte[0]);
     var input = new DataInputStream(socket.getInputStream());
     int lengthAndType;
@@ -73,8 +98,11 @@ final class RawGrpcClient {
 
   private void sendFrame(byte type, Http2Flags flags, int streamId, byte[] payload)
       throws IOException {
-    ByteBuf frame = Unpooled.buffer();
-    Http2CodecUtil.writeFrameHeader(frame, payload.length, type, flags, streamId);
-    socket.getOutputStream().write(ByteBufUtil.getBytes(frame.writeBytes(payload)));
+    Http2CodecUtil.writeFrameHeader(unsentFrames, payload.length, type, flags, streamId);
+    unsentFrames.writeBytes(payload);
+    if (!buffering) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(unsentFrames));
+      unsentFrames.clear();
+    }
   }
 }

@@ -1,0 +1,81 @@
+package io.sunlog.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.GetSeatRequest;
+import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.core.model.request.Request;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * The socket of an overloaded replica holds a plain stub's calls, then their cancellations, then a
+ * retry. Work for the cancelled calls delays the retry until it expires too.
+ */
+@Timeout(60)
+class ExpiredUnaryCallTest {
+  private static final int BACKLOG_CALL_COUNT = 50;
+
+  private AdapterFixture fixture;
+  private RawGrpcClient client;
+
+  @BeforeEach
+  void startAdapters(@TempDir Path directory) throws Exception {
+    fixture = new AdapterFixture(TestConfigurations.createCluster(directory, 1).getFirst(), 3);
+    client = new RawGrpcClient(fixture.connectSocket(fixture.configuration.grpcAddress()));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    fixture.closeResources();
+  }
+
+  @Test
+  void liveCallsOfABacklogAreSubmitted() throws Exception {
+    sendBacklog();
+    client.exchangeSettings();
+
+    for (int count = 0; count < BACKLOG_CALL_COUNT; count++) {
+      assertThat(takeQuery()).contains("backlog");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-170", withExceptions = AssertionError.class)
+  void callsThatWereCancelledInTheSocketAreNotSubmitted() throws Exception {
+    for (int streamId : sendBacklog()) {
+      client.cancelCall(streamId);
+    }
+    client.sendLastMessage(client.startCall(SunlogGrpc.getGetSeatMethod()), createRead("retry"));
+    client.exchangeSettings();
+
+    assertThat(takeQuery()).contains("retry");
+  }
+
+  /** Buffers the reads of the backlog, and returns their stream ids. */
+  private List<Integer> sendBacklog() throws Exception {
+    List<Integer> streamIds = new ArrayList<>();
+    client.startBuffering();
+    for (int count = 0; count < BACKLOG_CALL_COUNT; count++) {
+      streamIds.add(client.startCall(SunlogGrpc.getGetSeatMethod()));
+      client.sendLastMessage(streamIds.getLast(), createRead("backlog"));
+    }
+    return streamIds;
+  }
+
+  private String takeQuery() throws InterruptedException {
+    return new String(((Request.Read) fixture.node.submissions.take().request()).query(), UTF_8);
+  }
+
+  private static byte[] createRead(String eventId) {
+    return GetSeatRequest.newBuilder().setEventId(eventId).build().toByteArray();
+  }
+}
