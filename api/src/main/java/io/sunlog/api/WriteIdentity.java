@@ -4,6 +4,9 @@ import io.sunlog.api.v1.Request;
 
 /** The three session fields that every write message carries. */
 public record WriteIdentity(String clientId, long sequence, long firstUnansweredSequence) {
+  /** In the change feed, this and the event id are the client of a scheduled opening or closing. */
+  public static final String SCHEDULE_CLIENT_PREFIX = "schedule:";
+
   /** The number of consecutive sequences of one client whose results the server keeps. */
   public static final int SESSION_WINDOW = 1024;
 
@@ -29,6 +32,7 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
           BLOCK_SEATS,
           UNBLOCK_SEATS,
           CANCEL_EVENT,
+          UPDATE_EVENT,
           EXCHANGE_SEATS,
           APPEND_RECORD ->
           true;
@@ -111,6 +115,11 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       }
       case CANCEL_EVENT -> {
         var write = request.getCancelEvent();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case UPDATE_EVENT -> {
+        var write = request.getUpdateEvent();
         yield new WriteIdentity(
             write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
       }
@@ -214,6 +223,12 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       case CANCEL_EVENT ->
           builder
               .getCancelEventBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case UPDATE_EVENT ->
+          builder
+              .getUpdateEventBuilder()
               .setClientId(clientId)
               .setSequence(sequence)
               .setFirstUnansweredSequence(firstUnansweredSequence);

@@ -28,7 +28,7 @@ final class CrossEventRules {
     if (routed.entry.hasMemoryBudget()) {
       memoryBudgetBytes = routed.entry.getMemoryBudget().getInventoryBytes();
       diskBudgetBytes = routed.entry.getMemoryBudget().getInventoryDiskBytes();
-    } else if (routed.entry.hasWrite()) {
+    } else if (routed.entry.hasWrite() && !Requests.isScheduled(routed.entry.getWrite())) {
       addWrite(routed.entry.getWrite(), routed.eventBytes);
     }
     size = size.addSize(routed.addedSize);

@@ -27,6 +27,11 @@ final class EventModel {
   boolean onSale;
   boolean cancelled;
 
+  // The schedule. Each field is empty if it is absent.
+  String opensAt;
+  String closesAt;
+  String region;
+
   private final SequencedSet<Long> expiredHolds = new LinkedHashSet<>();
   private final Map<String, Integer> seatCountByBuyer = new HashMap<>();
   private final IntConsumer seatChangeListener;
@@ -37,6 +42,9 @@ final class EventModel {
     id = request.getEventId();
     maxSeatsPerBuyer = request.getMaxSeatsPerBuyer();
     onSale = request.getOnSale();
+    opensAt = request.getOpensAt();
+    closesAt = request.getClosesAt();
+    region = request.getRegion();
     seats = new SeatStates(new SeatLayout(request.getSectionsList(), request.getCategoriesList()));
     layoutBytes = computeLayoutBytes(seats.layout);
     this.seatChangeListener = seatChangeListener;

@@ -16,6 +16,9 @@ import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.RefundResult;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.UpdateEventRequest;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +41,7 @@ record EventWrite(
     long deadlineMillis = logTimeMillis + 1000L * Requests.getTtlSeconds(write);
     return switch (write.getOperationCase()) {
       case OPEN_EVENT, CLOSE_EVENT, CANCEL_EVENT -> changeSaleState(write);
+      case UPDATE_EVENT -> updateSchedule(write.getUpdateEvent());
       case BLOCK_SEATS -> {
         var block = write.getBlockSeats();
         yield applyToSeats(
@@ -86,7 +90,39 @@ record EventWrite(
     }
     event.onSale = write.hasOpenEvent();
     event.cancelled |= write.hasCancelEvent();
+    event.opensAt = "";
+    if (event.cancelled) {
+      event.closesAt = "";
+    }
     return createOk().build();
+  }
+
+  private Response updateSchedule(UpdateEventRequest update) {
+    String opensAt = update.hasOpensAt() ? update.getOpensAt() : event.opensAt;
+    String closesAt = update.hasClosesAt() ? update.getClosesAt() : event.closesAt;
+    if (event.cancelled) {
+      return createRejection("event_cancelled");
+    }
+    if (!opensAt.isEmpty() && event.onSale) {
+      return createRejection("event_on_sale");
+    }
+    if (!opensAt.isEmpty()
+        && !closesAt.isEmpty()
+        && !parseTime(closesAt).isAfter(parseTime(opensAt))) {
+      return createRejection("closes_before_opening");
+    }
+    event.opensAt = opensAt;
+    event.closesAt = closesAt;
+    event.region = update.hasRegion() ? update.getRegion() : event.region;
+    return createOk().build();
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException("a time is malformed", e);
+    }
   }
 
   private Response applyToSeats(

@@ -11,6 +11,7 @@ import io.sunlog.api.v1.ExpiryEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.Section;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -117,6 +118,26 @@ public final class InventoryModel {
     }
     size = size.subtractSize(previous).addSize(ModelledSize.measureEvent(event));
     return expiry.build();
+  }
+
+  /** Executes an opening or closing that was scheduled for {@code dueMillis}. */
+  public Response applyScheduledWrite(Request write, long dueMillis) {
+    EventModel event = events.get(Requests.getEventId(write));
+    if (event == null) {
+      return createRejection("event_not_found");
+    }
+    String pendingTime = write.hasOpenEvent() ? event.opensAt : event.closesAt;
+    if (!pendingTime.equals(Instant.ofEpochMilli(dueMillis).toString())) {
+      return createRejection("schedule_changed");
+    }
+    ModelledSize previous = ModelledSize.measureEvent(event);
+    event.onSale = write.hasOpenEvent();
+    event.opensAt = "";
+    if (write.hasCloseEvent()) {
+      event.closesAt = "";
+    }
+    size = size.subtractSize(previous).addSize(ModelledSize.measureEvent(event));
+    return createOk().build();
   }
 
   /** Answers an inventory read from the current state. */

@@ -127,6 +127,7 @@ final class LogReplay {
   boolean isNextEntryUninvoked() {
     return nextEntry != null
         && nextEntry.hasWrite()
+        && !Requests.isScheduled(nextEntry.getWrite())
         && !writes.isKnownWrite(nextEntry.getWrite())
         && isReplayed(Requests.getEventId(nextEntry.getWrite().getRequest()));
   }
@@ -155,7 +156,9 @@ final class LogReplay {
   void applyEntry(LogEntry entry, Consumer<Lifetime> expiryListener) {
     appliedIndex = entry.getIndex();
     changedSeats.clear();
-    if (entry.hasWrite()) {
+    if (Requests.isScheduled(entry.getWrite())) {
+      applyScheduledWrite(entry);
+    } else if (entry.hasWrite()) {
       applyWrite(entry);
     } else if (entry.hasRecovery()) {
       lastMovedIndex = entry.getIndex() + entry.getRecovery().getFormerIdCount();
@@ -176,6 +179,19 @@ final class LogReplay {
 
   private boolean isReplayed(String eventId) {
     return !isPartial || ownEventIds.contains(eventId);
+  }
+
+  private void applyScheduledWrite(LogEntry entry) {
+    WriteEntry write = entry.getWrite();
+    String eventId = Requests.getEventId(write.getRequest());
+    if (!isReplayed(eventId)) {
+      return;
+    }
+    Response expected = model.applyScheduledWrite(write.getRequest(), write.getSequence());
+    if (!Responses.hasSameResult(expected, write.getResult())) {
+      reportWrongResult(entry, "the model returns " + describeResult(expected));
+    }
+    pendingReads.handleLifecycleChange(eventId);
   }
 
   private void applyWrite(LogEntry entry) {
@@ -219,6 +235,7 @@ final class LogReplay {
       switch (body.getOperationCase()) {
         case CREATE_EVENT,
             DELETE_EVENT,
+            UPDATE_EVENT,
             OPEN_EVENT,
             CLOSE_EVENT,
             CANCEL_EVENT,

@@ -8,6 +8,7 @@ import static io.sunlog.checker.Responses.createRejection;
 import io.sunlog.api.v1.EventListing;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.GetEventRequest;
 import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.ListEventsRequest;
@@ -40,7 +41,7 @@ final class ModelReads {
     return switch (read.getOperationCase()) {
       case GET_SEAT -> getSeat(event.seats, read.getGetSeat().getSeat());
       case GET_SEAT_RANGE -> getSeatRange(event.seats, read.getGetSeatRange());
-      case GET_EVENT -> summarizeEvent(event);
+      case GET_EVENT -> summarizeEvent(event, read.getGetEvent());
       case GET_SEAT_MAP -> getSeatMap(event.seats.layout, read.getGetSeatMap().getPageToken());
       case GET_HOLD -> {
         Booking hold = event.holds.get(Booking.parseId(HOLD_PREFIX, read.getGetHold().getHoldId()));
@@ -114,7 +115,7 @@ final class ModelReads {
         .build();
   }
 
-  private static Response summarizeEvent(EventModel event) {
+  private static Response summarizeEvent(EventModel event, GetEventRequest request) {
     EventSummary.Builder summary =
         event
             .seats
@@ -123,6 +124,18 @@ final class ModelReads {
             .setOnSale(event.onSale)
             .setCancelled(event.cancelled)
             .setMaxSeatsPerBuyer(event.maxSeatsPerBuyer);
+    if (request.hasSections() && !request.getSections()) {
+      summary.clearSections().clearCategories();
+    }
+    if (!event.opensAt.isEmpty()) {
+      summary.setOpensAt(event.opensAt);
+    }
+    if (!event.closesAt.isEmpty()) {
+      summary.setClosesAt(event.closesAt);
+    }
+    if (!event.region.isEmpty()) {
+      summary.setRegion(event.region);
+    }
     return createOk().setEvent(summary).build();
   }
 

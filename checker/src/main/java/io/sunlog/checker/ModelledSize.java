@@ -3,14 +3,16 @@ package io.sunlog.checker;
 /**
  * The sizes that the budget limits, or a change to them.
  *
- * @param indexBytes the size of the catalog and the expiry schedule
+ * @param indexBytes the size of the catalog and the schedules
  */
 record ModelledSize(long totalBytes, long indexBytes) {
   static final ModelledSize ZERO = new ModelledSize(0, 0);
 
   static ModelledSize measureEvent(EventModel event) {
+    int scheduleBytes = event.opensAt.isEmpty() && event.closesAt.isEmpty() ? 0 : 320;
     return new ModelledSize(
-        event.getModelledBytes(), 32 + event.id.length() + 96L * event.holds.size());
+        event.getModelledBytes(),
+        32 + event.id.length() + 96L * event.holds.size() + scheduleBytes);
   }
 
   ModelledSize addSize(ModelledSize other) {

@@ -7,6 +7,11 @@ import io.sunlog.api.v1.ExchangeSeatsRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.WriteEntry;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,6 +42,7 @@ final class Requests {
   static String getEventId(Request request) {
     return switch (request.getOperationCase()) {
       case CREATE_EVENT -> request.getCreateEvent().getEventId();
+      case UPDATE_EVENT -> request.getUpdateEvent().getEventId();
       case OPEN_EVENT -> request.getOpenEvent().getEventId();
       case CLOSE_EVENT -> request.getCloseEvent().getEventId();
       case DELETE_EVENT -> request.getDeleteEvent().getEventId();
@@ -80,12 +86,35 @@ final class Requests {
   static Request normalizeWrite(Request write) {
     Request.Builder builder = NO_IDENTITY.applyTo(write).toBuilder().clearRequestId();
     switch (write.getOperationCase()) {
-      case CREATE_EVENT ->
-          builder
-              .getCreateEventBuilder()
-              .clearSections()
-              .addAllSections(fillSeatCounts(write.getCreateEvent().getSectionsList()))
-              .setOnSale(!write.getCreateEvent().hasOnSale() || write.getCreateEvent().getOnSale());
+      case CREATE_EVENT -> {
+        var create = write.getCreateEvent();
+        var normalized =
+            builder
+                .getCreateEventBuilder()
+                .clearSections()
+                .addAllSections(fillSeatCounts(create.getSectionsList()))
+                .setOnSale(create.hasOnSale() ? create.getOnSale() : create.getOpensAt().isEmpty())
+                .clearOpensAt()
+                .clearClosesAt();
+        if (!create.getOpensAt().isEmpty()) {
+          normalized.setOpensAt(normalizeTime(create.getOpensAt()));
+        }
+        if (!create.getClosesAt().isEmpty()) {
+          normalized.setClosesAt(normalizeTime(create.getClosesAt()));
+        }
+        if (create.getRegion().isEmpty()) {
+          normalized.clearRegion();
+        }
+      }
+      case UPDATE_EVENT -> {
+        var update = builder.getUpdateEventBuilder();
+        if (update.hasOpensAt()) {
+          update.setOpensAt(normalizeTime(update.getOpensAt()));
+        }
+        if (update.hasClosesAt()) {
+          update.setClosesAt(normalizeTime(update.getClosesAt()));
+        }
+      }
       case CREATE_HOLD -> {
         CreateHoldRequest hold = write.getCreateHold();
         builder
@@ -150,6 +179,22 @@ final class Requests {
       default -> {}
     }
     return builder.build();
+  }
+
+  /** Returns {@code text} in UTC and rounded up to a millisecond, or unchanged if it is no time. */
+  private static String normalizeTime(String text) {
+    try {
+      Instant time = OffsetDateTime.parse(text).toInstant();
+      return time.plusNanos(999_999).truncatedTo(ChronoUnit.MILLIS).toString();
+    } catch (DateTimeException e) {
+      return text;
+    }
+  }
+
+  /** Returns whether the leader appended {@code write} at a scheduled time, for no client. */
+  static boolean isScheduled(WriteEntry write) {
+    return write.getClientId().startsWith(WriteIdentity.SCHEDULE_CLIENT_PREFIX)
+        && (write.getRequest().hasOpenEvent() || write.getRequest().hasCloseEvent());
   }
 
   private static List<Section> fillSeatCounts(List<Section> sections) {

@@ -56,7 +56,8 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--profile",
       paramLabel = "NAME",
-      description = "The mix of faults: standard (default), rollbacks or stale-reads.")
+      description =
+          "The mix of faults: standard (default), rollbacks, stale-reads or scheduled-sales.")
   private String profileName = "standard";
 
   @Option(
@@ -101,10 +102,12 @@ final class SimulateCommand implements Callable<Integer> {
       case "standard" -> FaultProfile.STANDARD;
       case "rollbacks" -> FaultProfile.ROLLBACKS;
       case "stale-reads" -> FaultProfile.STALE_READS;
+      case "scheduled-sales" -> FaultProfile.SCHEDULED_SALES;
       default ->
           throw new ParameterException(
               spec.commandLine(),
-              "--profile must be standard, rollbacks or stale-reads, but is " + profileName);
+              "--profile must be standard, rollbacks, stale-reads or scheduled-sales, but is "
+                  + profileName);
     };
   }
 

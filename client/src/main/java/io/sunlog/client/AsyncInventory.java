@@ -50,6 +50,7 @@ import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.UnblockSeatsRequest;
+import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +130,11 @@ public final class AsyncInventory {
   public CompletableFuture<Result<Empty>> closeEvent(String eventId) {
     var request = CloseEventRequest.newBuilder().setEventId(eventId);
     return execute(Request.newBuilder().setCloseEvent(request), AsyncInventory::readNoValue);
+  }
+
+  /** Changes an event's schedule. An absent field stays, and an empty one is removed. */
+  public CompletableFuture<Result<Empty>> updateEvent(UpdateEventRequest request) {
+    return execute(Request.newBuilder().setUpdateEvent(request), AsyncInventory::readNoValue);
   }
 
   /** Ends a sale permanently, purchases of holds included. It needs the admin role. */
@@ -248,6 +254,12 @@ public final class AsyncInventory {
     var request =
         GetSeatRangeRequest.newBuilder().setEventId(eventId).setFrom(from).setCount(count);
     return execute(Request.newBuilder().setGetSeatRange(request), Response::getSeatRange);
+  }
+
+  /** Reads the seat counts of an event, without its sections and categories. */
+  public CompletableFuture<Result<EventSummary>> getEventTotals(String eventId) {
+    var request = GetEventRequest.newBuilder().setEventId(eventId).setSections(false);
+    return execute(Request.newBuilder().setGetEvent(request), Response::getEvent);
   }
 
   /** Reads the seat counts of an event and its sections. */

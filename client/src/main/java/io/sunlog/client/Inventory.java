@@ -33,6 +33,7 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.UnblockSeatsRequest;
+import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.Duration;
 import java.util.List;
 
@@ -76,6 +77,11 @@ public final class Inventory {
   /** Takes an event off sale. */
   public Result<Empty> closeEvent(String eventId) {
     return client.waitForResult(() -> operations.closeEvent(eventId));
+  }
+
+  /** Changes an event's schedule. An absent field stays, and an empty one is removed. */
+  public Result<Empty> updateEvent(UpdateEventRequest request) {
+    return client.waitForResult(() -> operations.updateEvent(request));
   }
 
   /** Ends a sale permanently, purchases of holds included. It needs the admin role. */
@@ -168,6 +174,11 @@ public final class Inventory {
   /** Reads the states of {@code count} seats, starting at seat {@code from}. */
   public Result<SeatRange> getSeatRange(String eventId, int from, int count) {
     return client.waitForResult(() -> operations.getSeatRange(eventId, from, count));
+  }
+
+  /** Reads the seat counts of an event, without its sections and categories. */
+  public Result<EventSummary> getEventTotals(String eventId) {
+    return client.waitForResult(() -> operations.getEventTotals(eventId));
   }
 
   /** Reads the seat counts of an event and its sections. */

@@ -106,7 +106,8 @@ record HeartbeatExchange(
             leases.getVoteLeaseNanos(),
             terms.getLeaseNanos(),
             leaderRole.renewGrants(),
-            computeUnreachableLogTime(heartbeat)));
+            computeUnreachableLogTime(heartbeat),
+            context.getWallTimeMillis()));
   }
 
   /** Only a leader has a bound for every replica, from the commit of its first entry on. */
@@ -121,6 +122,9 @@ record HeartbeatExchange(
       local.peers().recordReply(sender, reply);
       ClockSample sample = new ClockSample(senderBootId, reply.replierNanos(), reply.sentNanos());
       context.getLogClock().recordReply(sender, sample, context.getNowNanos());
+      context
+          .getMedianWallClock()
+          .recordReply(sender, reply.wallTimeMillis(), reply.sentNanos(), context.getTime());
       if (!recovery.getEpochGuard().sharesHistoryWith(sender)) {
         return;
       }

@@ -27,6 +27,10 @@ final class BlockedSeats {
     return totalCount == 0;
   }
 
+  int getCount() {
+    return totalCount;
+  }
+
   long getBits(int word) {
     return bits[word];
   }

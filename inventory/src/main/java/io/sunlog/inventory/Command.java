@@ -1,6 +1,8 @@
 package io.sunlog.inventory;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write to the inventory. Constructors throw {@link IllegalArgumentException} for a value outside
@@ -25,17 +27,26 @@ public sealed interface Command {
   }
 
   /** Creates an event. A {@code maxSeatsPerBuyer} of 0 means no limit. */
-  record CreateEvent(String eventId, SeatPlan plan, int maxSeatsPerBuyer, boolean onSale)
+  record CreateEvent(
+      String eventId, SeatPlan plan, int maxSeatsPerBuyer, boolean onSale, SaleTimes times)
       implements EventCommand {
     public CreateEvent {
       Limits.checkEventId(eventId);
       plan.checkRequestLimits();
       Limits.checkRange("max_seats_per_buyer", maxSeatsPerBuyer, 0, Limits.MAX_SEATS_PER_BUYER);
+      if (onSale && times.hasOpening()) {
+        throw new IllegalArgumentException("opens_at excludes on_sale, but on_sale is true");
+      }
       String undeclared = plan.findUndeclaredCategory();
       if (undeclared != null) {
         throw new IllegalArgumentException(
             "category " + Limits.quoteText(undeclared) + " is not declared in categories");
       }
+    }
+
+    /** Creates an event without a schedule. */
+    public CreateEvent(String eventId, SeatPlan plan, int maxSeatsPerBuyer, boolean onSale) {
+      this(eventId, plan, maxSeatsPerBuyer, onSale, SaleTimes.NONE);
     }
 
     /** Creates an event without categories. */
@@ -73,6 +84,38 @@ public sealed interface Command {
   record SetOnSale(String eventId, boolean onSale) implements EventCommand {
     public SetOnSale {
       Limits.checkEventId(eventId);
+    }
+  }
+
+  /** Replaces those fields of the event's {@link SaleTimes} that are not null. */
+  record UpdateEvent(
+      String eventId,
+      @Nullable Long opensAtMillis,
+      @Nullable Long closesAtMillis,
+      @Nullable String region)
+      implements EventCommand {
+    public UpdateEvent {
+      Limits.checkEventId(eventId);
+      if (opensAtMillis == null && closesAtMillis == null && region == null) {
+        throw new IllegalArgumentException("one of opens_at, closes_at and region is required");
+      }
+      var _ =
+          new SaleTimes(
+              Objects.requireNonNullElse(opensAtMillis, SaleTimes.NO_TIME),
+              Objects.requireNonNullElse(closesAtMillis, SaleTimes.NO_TIME),
+              Objects.requireNonNullElse(region, ""));
+    }
+  }
+
+  /**
+   * Opens or closes the sale, if that is still pending for {@code dueMillis}. Only the leader
+   * proposes it.
+   */
+  record SetOnSaleAsScheduled(String eventId, boolean onSale, long dueMillis)
+      implements EventCommand {
+    public SetOnSaleAsScheduled {
+      Limits.checkEventId(eventId);
+      Limits.checkRange("the due time", dueMillis, 1, SaleTimes.MAX_TIME_MILLIS);
     }
   }
 

@@ -17,6 +17,8 @@ import io.sunlog.inventory.Command.ReleaseHold;
 import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetBlocked;
 import io.sunlog.inventory.Command.SetOnSale;
+import io.sunlog.inventory.Command.SetOnSaleAsScheduled;
+import io.sunlog.inventory.Command.UpdateEvent;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
 import io.sunlog.inventory.SeatSet.Interval;
@@ -53,6 +55,11 @@ public final class CommandCodec {
   private static final int CREATE_ORDER_FROM_BLOCKED = 21;
   private static final int EXCHANGE_FROM_BLOCKED = 22;
 
+  // The types of inventory version 3.
+  private static final int CREATE_SCHEDULED_EVENT = 23;
+  private static final int UPDATE_EVENT = 24;
+  private static final int SET_ON_SALE_AS_SCHEDULED = 25;
+
   /** A longer command names many seats. */
   private static final int MAX_SMALL_COMMAND_BYTES = 512;
 
@@ -84,10 +91,12 @@ public final class CommandCodec {
   public static byte[] encodeCommand(Command command) {
     ByteWriter writer =
         switch (command) {
-          case CreateEvent create ->
-              writePlan(create)
-                  .writeNumber(create.maxSeatsPerBuyer())
-                  .writeBoolean(create.onSale());
+          case CreateEvent create -> writeCreation(create);
+          case UpdateEvent update -> writeUpdate(update);
+          case SetOnSaleAsScheduled set ->
+              startCommand(SET_ON_SALE_AS_SCHEDULED, set)
+                  .writeBoolean(set.onSale())
+                  .writeNumber(set.dueMillis());
           case SetOnSale set -> startCommand(SET_ON_SALE, set).writeBoolean(set.onSale());
           case DeleteEvent delete ->
               startCommand(delete.force() ? FORCE_DELETE_EVENT : DELETE_EMPTY_EVENT, delete);
@@ -183,6 +192,21 @@ public final class CommandCodec {
           case SET_BLOCKED ->
               new SetBlocked(eventId, reader.readBoolean(), readSeatSet(reader), reader.readText());
           case CANCEL_EVENT -> new CancelEvent(eventId);
+          case CREATE_SCHEDULED_EVENT ->
+              new CreateEvent(
+                  eventId,
+                  SeatPlan.readFrom(reader),
+                  reader.readInt(),
+                  reader.readBoolean(),
+                  SaleTimes.readFrom(reader));
+          case UPDATE_EVENT ->
+              new UpdateEvent(
+                  eventId,
+                  reader.readBoolean() ? reader.readNumber() : null,
+                  reader.readBoolean() ? reader.readNumber() : null,
+                  reader.readBoolean() ? reader.readText() : null);
+          case SET_ON_SALE_AS_SCHEDULED ->
+              new SetOnSaleAsScheduled(eventId, reader.readBoolean(), reader.readNumber());
           default -> throw new IllegalArgumentException("unknown command type " + type);
         });
   }
@@ -198,7 +222,34 @@ public final class CommandCodec {
 
   /** Returns the inventory version that introduced {@code type}. */
   static int getTypeVersion(int type) {
-    return type < CREATE_MAPPED_EVENT ? 1 : 2;
+    return type < CREATE_MAPPED_EVENT ? 1 : type < CREATE_SCHEDULED_EVENT ? 2 : 3;
+  }
+
+  private static ByteWriter writeCreation(CreateEvent create) {
+    boolean scheduled = !create.times().equals(SaleTimes.NONE);
+    ByteWriter writer =
+        scheduled
+            ? create.plan().writeTo(startCommand(CREATE_SCHEDULED_EVENT, create))
+            : writePlan(create);
+    writer.writeNumber(create.maxSeatsPerBuyer()).writeBoolean(create.onSale());
+    return scheduled ? create.times().writeTo(writer) : writer;
+  }
+
+  private static ByteWriter writeUpdate(UpdateEvent update) {
+    ByteWriter writer = startCommand(UPDATE_EVENT, update);
+    writeOptionalTime(writer, update.opensAtMillis());
+    writeOptionalTime(writer, update.closesAtMillis());
+    String region = update.region();
+    return region == null
+        ? writer.writeBoolean(false)
+        : writer.writeBoolean(true).writeText(region);
+  }
+
+  private static void writeOptionalTime(ByteWriter writer, @Nullable Long timeMillis) {
+    writer.writeBoolean(timeMillis != null);
+    if (timeMillis != null) {
+      writer.writeNumber(timeMillis);
+    }
   }
 
   private static ByteWriter writePlan(CreateEvent create) {

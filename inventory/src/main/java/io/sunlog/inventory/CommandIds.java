@@ -33,6 +33,8 @@ final class CommandIds {
           Command.SetBlocked _,
           Command.CancelEvent _,
           Command.SetOnSale _,
+          Command.SetOnSaleAsScheduled _,
+          Command.UpdateEvent _,
           Command.DeleteEvent _,
           Command.CreateHold _,
           Command.CreateOrder _,

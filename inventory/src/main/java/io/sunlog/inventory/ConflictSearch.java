@@ -18,6 +18,8 @@ import io.sunlog.inventory.Command.ReleaseHold;
 import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetBlocked;
 import io.sunlog.inventory.Command.SetOnSale;
+import io.sunlog.inventory.Command.SetOnSaleAsScheduled;
+import io.sunlog.inventory.Command.UpdateEvent;
 import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.inventory.Query.GetEvent;
 import io.sunlog.inventory.Query.GetReservation;
@@ -208,7 +210,8 @@ final class ConflictSearch {
   private boolean changesSummary(Event event, EventCommand command) {
     SeatMap seats = event.getSeats();
     return switch (command) {
-      case SetOnSale set -> set.onSale() != event.isOnSale();
+      case SetOnSale set -> set.onSale() != event.isOnSale() || event.getTimes().hasOpening();
+      case SetOnSaleAsScheduled _, UpdateEvent _ -> true;
       case CreateEvent _, DeleteEvent _, ExtendHold _ -> false;
       case SeatRequest request when request.fromBlocked() -> event.acceptsRequest(request);
       case ExchangeSeats exchange ->
@@ -256,7 +259,14 @@ final class ConflictSearch {
               && (buyer.isEmpty()
                   || hasMatchingHold(
                       command, id -> event.getTable(ReservationKind.HOLD).isOwnedBy(id, buyer)));
-      case SetOnSale _, CreateEvent _, DeleteEvent _, AddSections _, CancelEvent _, SetBlocked _ ->
+      case SetOnSale _,
+          SetOnSaleAsScheduled _,
+          UpdateEvent _,
+          CreateEvent _,
+          DeleteEvent _,
+          AddSections _,
+          CancelEvent _,
+          SetBlocked _ ->
           false;
     };
   }

@@ -47,6 +47,10 @@ final class Event {
   private long definitionBytes;
   private boolean onSale;
   private boolean cancelled;
+
+  /** It has an opening only while the event is not on sale. */
+  private SaleTimes times;
+
   private long captureCountAtLastChange = -1;
 
   /** Only a hint for the eviction, so threads share it without synchronization. */
@@ -62,6 +66,7 @@ final class Event {
     seats = new SeatMap(layout);
     onSale = definition.onSale();
     cancelled = definition.cancelled();
+    times = definition.times();
     settingsPart = createSettingsPart();
   }
 
@@ -122,7 +127,8 @@ final class Event {
   }
 
   private EventSettings createSettingsPart() {
-    return new EventSettings(id, seats.getLayout().getPlan(), maxSeatsPerBuyer, onSale, cancelled);
+    return new EventSettings(
+        id, seats.getLayout().getPlan(), maxSeatsPerBuyer, onSale, cancelled, times);
   }
 
   String getId() {
@@ -131,6 +137,10 @@ final class Event {
 
   boolean isOnSale() {
     return onSale;
+  }
+
+  SaleTimes getTimes() {
+    return times;
   }
 
   boolean isCancelled() {
@@ -170,17 +180,54 @@ final class Event {
         + (long) MemoryModel.EXPIRED_HOLD_BYTES * expiredHolds.getCount();
   }
 
+  /** Supersedes a pending opening, but not a pending closing. */
   Result setOnSale(boolean newOnSale) {
     if (cancelled && newOnSale) {
       return new Rejected(Rejection.EVENT_CANCELLED);
     }
     onSale = newOnSale;
+    times = new SaleTimes(SaleTimes.NO_TIME, times.closesAtMillis(), times.region());
+    settingsPart = createSettingsPart();
+    return new Done();
+  }
+
+  Result setOnSaleAsScheduled(Command.SetOnSaleAsScheduled command) {
+    long pendingMillis = command.onSale() ? times.opensAtMillis() : times.closesAtMillis();
+    if (pendingMillis != command.dueMillis()) {
+      return new Rejected(Rejection.SCHEDULE_CHANGED);
+    }
+    return command.onSale() ? setOnSale(true) : endSale();
+  }
+
+  Result updateTimes(Command.UpdateEvent update) {
+    if (cancelled) {
+      return new Rejected(Rejection.EVENT_CANCELLED);
+    }
+    long opensAtMillis = Objects.requireNonNullElse(update.opensAtMillis(), times.opensAtMillis());
+    long closesAtMillis =
+        Objects.requireNonNullElse(update.closesAtMillis(), times.closesAtMillis());
+    if (onSale && opensAtMillis != SaleTimes.NO_TIME) {
+      return new Rejected(Rejection.EVENT_ON_SALE);
+    }
+    if (!SaleTimes.areOrdered(opensAtMillis, closesAtMillis)) {
+      return new Rejected(Rejection.CLOSES_BEFORE_OPENING);
+    }
+    times =
+        new SaleTimes(
+            opensAtMillis,
+            closesAtMillis,
+            Objects.requireNonNullElse(update.region(), times.region()));
     settingsPart = createSettingsPart();
     return new Done();
   }
 
   Result cancelSale() {
     cancelled = true;
+    return endSale();
+  }
+
+  private Result endSale() {
+    times = new SaleTimes(SaleTimes.NO_TIME, SaleTimes.NO_TIME, times.region());
     return setOnSale(false);
   }
 

@@ -12,7 +12,7 @@ import java.util.List;
  */
 record EventEntry(Summary summary, long length, long checksum) {
   /** The fields that derive from the event's state. */
-  record Summary(EventListing listing, int holdCount, long modelledBytes) {
+  record Summary(EventListing listing, int holdCount, long modelledBytes, SaleTimes times) {
     Summary(Event event) {
       this(
           new EventListing(
@@ -21,7 +21,8 @@ record EventEntry(Summary summary, long length, long checksum) {
               event.isCancelled(),
               event.getSeats().getSeatCount()),
           event.getHoldCount(),
-          event.getModelledBytes());
+          event.getModelledBytes(),
+          event.getTimes());
     }
   }
 
@@ -48,9 +49,8 @@ record EventEntry(Summary summary, long length, long checksum) {
         .writeBoolean(listing.cancelled())
         .writeNumber(listing.seatCount())
         .writeNumber(summary.holdCount())
-        .writeNumber(summary.modelledBytes())
-        .writeNumber(length)
-        .writeNumber(checksum);
+        .writeNumber(summary.modelledBytes());
+    summary.times().writeTo(writer).writeNumber(length).writeNumber(checksum);
   }
 
   static EventEntry readFrom(ByteReader reader) {
@@ -58,7 +58,7 @@ record EventEntry(Summary summary, long length, long checksum) {
         new EventListing(
             reader.readText(), reader.readBoolean(), reader.readBoolean(), reader.readInt());
     return new EventEntry(
-        new Summary(listing, reader.readInt(), reader.readNumber()),
+        new Summary(listing, reader.readInt(), reader.readNumber(), SaleTimes.readFrom(reader)),
         reader.readNumber(),
         reader.readNumber());
   }

@@ -28,18 +28,26 @@ final class EventQueries {
     return switch (query) {
       case GetSeat get -> getSeat(seats, get.seat());
       case GetSeatRange get -> getSeatRange(seats, get.from(), get.count());
-      case GetEvent _ ->
-          new EventSummary(
-              event.getId(),
-              event.isOnSale(),
-              event.isCancelled(),
-              event.getMaxSeatsPerBuyer(),
-              seats.summarizeCategories(),
-              seats.getSummaries());
+      case GetEvent get ->
+          get.withSections()
+              ? summarizeEvent(event, seats.summarizeCategories(), seats.getSummaries())
+              : seats.countSeats(summarizeEvent(event, List.of(), List.of()));
       case GetReservation get -> getReservation(event.getTable(get.kind()), get);
       case ListReservations list -> listReservations(event.getTable(list.kind()), list);
       case GetSeatMap get -> getSeatMap(seats.getLayout(), get.firstSection());
     };
+  }
+
+  private static EventSummary summarizeEvent(
+      Event event, List<Result.CategorySummary> categories, List<Result.SectionSummary> sections) {
+    return new EventSummary(
+        event.getId(),
+        event.isOnSale(),
+        event.isCancelled(),
+        event.getMaxSeatsPerBuyer(),
+        event.getTimes(),
+        categories,
+        sections);
   }
 
   private static Result getSeat(SeatMap seats, int seat) {

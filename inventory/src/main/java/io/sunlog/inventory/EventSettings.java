@@ -7,27 +7,42 @@ import java.io.IOException;
 
 /** The state of an event apart from its seats' states. It is the event's first snapshot part. */
 record EventSettings(
-    String eventId, SeatPlan plan, int maxSeatsPerBuyer, boolean onSale, boolean cancelled)
+    String eventId,
+    SeatPlan plan,
+    int maxSeatsPerBuyer,
+    boolean onSale,
+    boolean cancelled,
+    SaleTimes times)
     implements Snapshot {
   EventSettings(CreateEvent command) {
-    this(command.eventId(), command.plan(), command.maxSeatsPerBuyer(), command.onSale(), false);
+    this(
+        command.eventId(),
+        command.plan(),
+        command.maxSeatsPerBuyer(),
+        command.onSale(),
+        false,
+        command.times());
   }
 
   @Override
   public void writeTo(DataOutputStream output) throws IOException {
-    if (plan.isPlain() && !cancelled) {
+    boolean scheduled = !times.equals(SaleTimes.NONE);
+    if (plan.isPlain() && !cancelled && !scheduled) {
       SnapshotPart.EVENT.writePart(
           output,
           CommandCodec.encodeCommand(new CreateEvent(eventId, plan, maxSeatsPerBuyer, onSale)));
       return;
     }
-    SnapshotPart.EXTENDED_EVENT.writePart(
-        output,
+    ByteWriter writer =
         plan.writeTo(new ByteWriter().writeText(eventId))
             .writeNumber(maxSeatsPerBuyer)
             .writeBoolean(onSale)
-            .writeBoolean(cancelled)
-            .toByteArray());
+            .writeBoolean(cancelled);
+    if (scheduled) {
+      SnapshotPart.SCHEDULED_EVENT.writePart(output, times.writeTo(writer).toByteArray());
+    } else {
+      SnapshotPart.EXTENDED_EVENT.writePart(output, writer.toByteArray());
+    }
   }
 
   /** Decodes a part's {@code body}, or throws {@link IllegalArgumentException}. */
@@ -36,7 +51,7 @@ record EventSettings(
         && CommandCodec.decodeCommand(body) instanceof CreateEvent command) {
       return new EventSettings(command);
     }
-    if (kind != SnapshotPart.EXTENDED_EVENT) {
+    if (kind != SnapshotPart.EXTENDED_EVENT && kind != SnapshotPart.SCHEDULED_EVENT) {
       throw new IllegalArgumentException("a part of kind " + kind + " starts no valid event");
     }
     ByteReader reader = new ByteReader().moveTo(body, 0);
@@ -46,7 +61,8 @@ record EventSettings(
             SeatPlan.readFrom(reader),
             reader.readInt(),
             reader.readBoolean(),
-            reader.readBoolean());
+            reader.readBoolean(),
+            kind == SnapshotPart.SCHEDULED_EVENT ? SaleTimes.readFrom(reader) : SaleTimes.NONE);
     Limits.checkEventId(settings.eventId);
     if (settings.plan.sections().isEmpty() || settings.plan.findRejection() != null) {
       throw new IllegalArgumentException("event " + settings.eventId + " has an invalid seat map");

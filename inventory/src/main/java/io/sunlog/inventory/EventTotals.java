@@ -2,6 +2,7 @@ package io.sunlog.inventory;
 
 /** Sums over all events, resident or not. Only the thread that applies commands changes them. */
 final class EventTotals {
+  private final SaleTimetable timetable = new SaleTimetable();
   private int eventCount;
   private long seatCount;
   private long modelledBytes;
@@ -10,6 +11,10 @@ final class EventTotals {
   /** {@code sign} is 1 to add the event, and -1 to remove it. */
   void addEvent(EventEntry.Summary event, int sign) {
     eventCount += sign;
+    timetable.replaceTimes(
+        event.listing().eventId(),
+        sign > 0 ? SaleTimes.NONE : event.times(),
+        sign > 0 ? event.times() : SaleTimes.NONE);
     seatCount += (long) sign * event.listing().seatCount();
     indexBytes += (long) sign * (MemoryModel.CATALOG_BYTES + event.listing().eventId().length());
     addChange(sign * event.modelledBytes(), sign * event.holdCount());
@@ -24,6 +29,10 @@ final class EventTotals {
     seatCount += addedCount;
   }
 
+  SaleTimetable getTimetable() {
+    return timetable;
+  }
+
   int getEventCount() {
     return eventCount;
   }
@@ -36,8 +45,8 @@ final class EventTotals {
     return modelledBytes;
   }
 
-  /** Returns the modelled size of the catalog and the expiry schedule, which are never evicted. */
+  /** Returns the modelled size of the catalog and the schedules, which are never evicted. */
   long getIndexBytes() {
-    return indexBytes;
+    return indexBytes + (long) MemoryModel.SCHEDULED_SALE_BYTES * timetable.getEventCount();
   }
 }

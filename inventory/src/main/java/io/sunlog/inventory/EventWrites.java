@@ -14,6 +14,8 @@ import io.sunlog.inventory.Command.ReleaseHold;
 import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetBlocked;
 import io.sunlog.inventory.Command.SetOnSale;
+import io.sunlog.inventory.Command.SetOnSaleAsScheduled;
+import io.sunlog.inventory.Command.UpdateEvent;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
 import java.util.HashMap;
@@ -72,7 +74,7 @@ final class EventWrites {
     return allWrites;
   }
 
-  /** Returns the writes that create, delete, open, close or cancel the event. */
+  /** Returns the writes that create, update, delete, open, close or cancel the event. */
   long getSettingWrites() {
     return settingWrites;
   }
@@ -145,7 +147,12 @@ final class EventWrites {
       case RefundOrder refund -> addOrderWrite(number, refund.orderId());
       case SetBlocked _ -> blockWrites = getLists().prependWrite(blockWrites, number);
       case AddSections _ -> sectionWrites = getLists().prependWrite(sectionWrites, number);
-      case CreateEvent _, DeleteEvent _, SetOnSale _, CancelEvent _ ->
+      case CreateEvent _,
+          DeleteEvent _,
+          SetOnSale _,
+          SetOnSaleAsScheduled _,
+          UpdateEvent _,
+          CancelEvent _ ->
           settingWrites = getLists().prependWrite(settingWrites, number);
     }
     return new PendingWrite(command, this, null, 0);

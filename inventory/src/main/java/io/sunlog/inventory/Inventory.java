@@ -14,6 +14,8 @@ import io.sunlog.inventory.Command.ReleaseHold;
 import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetBlocked;
 import io.sunlog.inventory.Command.SetOnSale;
+import io.sunlog.inventory.Command.SetOnSaleAsScheduled;
+import io.sunlog.inventory.Command.UpdateEvent;
 import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.inventory.Query.ListEvents;
 import io.sunlog.inventory.Result.Done;
@@ -26,6 +28,7 @@ import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.Timetable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -210,6 +213,18 @@ public final class Inventory implements StateMachine {
   }
 
   @Override
+  public Timetable getTimetable() {
+    return totals.getTimetable().getSummary();
+  }
+
+  @Override
+  public List<byte[]> getTimetableCommands(long wallTimeMillis, Set<Long> pendingScopes) {
+    return totals
+        .getTimetable()
+        .getDueCommands(wallTimeMillis, command -> pendingScopes.contains(computeScope(command)));
+  }
+
+  @Override
   public Snapshot captureSnapshot() {
     return events.captureSnapshot(getAppliedIndex());
   }
@@ -234,7 +249,9 @@ public final class Inventory implements StateMachine {
     events.markChanged(event);
     long previousBytes = event.getModelledBytes();
     int previousHoldCount = event.getHoldCount();
+    SaleTimes previousTimes = event.getTimes();
     Result result = changeEvent(index, timeMillis, event, command);
+    totals.getTimetable().replaceTimes(event.getId(), previousTimes, event.getTimes());
     totals.addChange(
         event.getModelledBytes() - previousBytes, event.getHoldCount() - previousHoldCount);
     return result;
@@ -244,6 +261,8 @@ public final class Inventory implements StateMachine {
     return switch (command) {
       case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
       case SetOnSale set -> event.setOnSale(set.onSale());
+      case SetOnSaleAsScheduled set -> event.setOnSaleAsScheduled(set);
+      case UpdateEvent update -> event.updateTimes(update);
       case DeleteEvent delete -> deleteEvent(event, delete.force());
       case SeatRequest request ->
           event.takeSeats(index, timeMillis, request, isBelowBudget(event.getModelledBytes()));

@@ -17,7 +17,7 @@ final class InventoryReader {
   private static final int FIRST_CATALOG_VERSION = 4;
 
   /** Exceeds the records of {@link Limits#MAX_EVENTS} events with the longest ids. */
-  private static final int MAX_CATALOG_BYTES = 400_000_000;
+  private static final int MAX_CATALOG_BYTES = 1_000_000_000;
 
   private interface Parser {
     void parseSnapshot(InventoryReader reader) throws IOException;

@@ -18,6 +18,9 @@ final class MemoryModel {
   /** For each hold's entry in the expiry schedule, which stays when its event is evicted. */
   static final int SCHEDULED_HOLD_BYTES = 96;
 
+  /** An event with a pending opening or closing, in the {@link SaleTimetable}. */
+  static final int SCHEDULED_SALE_BYTES = 320;
+
   private static final int EVENT_BYTES = 2560;
   private static final int SECTION_BYTES = 512;
   private static final int CATEGORY_BYTES = 256;

@@ -27,8 +27,12 @@ public sealed interface Query {
     }
   }
 
-  /** The seat counts of an event and its sections. */
-  record GetEvent(String eventId) implements EventQuery {
+  /** The seat counts of an event and, if {@code withSections}, of its sections and categories. */
+  record GetEvent(String eventId, boolean withSections) implements EventQuery {
+    public GetEvent(String eventId) {
+      this(eventId, true);
+    }
+
     public GetEvent {
       Limits.checkEventId(eventId);
     }

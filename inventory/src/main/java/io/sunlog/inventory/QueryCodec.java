@@ -25,6 +25,9 @@ public final class QueryCodec {
   private static final int GET_SEAT_MAP = 7;
   private static final int LIST_ALL_RESERVATIONS = 8;
 
+  // The type of inventory version 3.
+  private static final int GET_EVENT_COUNTS = 9;
+
   private QueryCodec() {}
 
   /** Returns the bytes of {@code query}. */
@@ -34,7 +37,7 @@ public final class QueryCodec {
           case GetSeat get -> startQuery(GET_SEAT, get).writeNumber(get.seat());
           case GetSeatRange get ->
               startQuery(GET_SEAT_RANGE, get).writeNumber(get.from()).writeNumber(get.count());
-          case GetEvent get -> startQuery(GET_EVENT, get);
+          case GetEvent get -> startQuery(get.withSections() ? GET_EVENT : GET_EVENT_COUNTS, get);
           case GetReservation get ->
               startQuery(GET_RESERVATION, get).writeKind(get.kind()).writeNumber(get.id());
           case ListReservations list ->
@@ -62,7 +65,7 @@ public final class QueryCodec {
         switch (type) {
           case GET_SEAT -> new GetSeat(eventId, reader.readInt());
           case GET_SEAT_RANGE -> new GetSeatRange(eventId, reader.readInt(), reader.readInt());
-          case GET_EVENT -> new GetEvent(eventId);
+          case GET_EVENT, GET_EVENT_COUNTS -> new GetEvent(eventId, type == GET_EVENT);
           case GET_RESERVATION ->
               new GetReservation(eventId, reader.readKind(), reader.readNumber());
           case GET_SEAT_MAP -> new GetSeatMap(eventId, reader.readNumber());
@@ -84,7 +87,7 @@ public final class QueryCodec {
 
   /** Returns the inventory version that introduced {@code type}. */
   static int getTypeVersion(int type) {
-    return type < GET_SEAT_MAP ? 1 : 2;
+    return type < GET_SEAT_MAP ? 1 : type < GET_EVENT_COUNTS ? 2 : 3;
   }
 
   private static ByteWriter startQuery(int type, EventQuery query) {

@@ -23,7 +23,10 @@ public enum Rejection {
   CATEGORY_NOT_FOUND(16),
   CATEGORY_EXISTS(17),
   SECTION_EXISTS(18),
-  SEAT_NOT_IN_ORDER(19);
+  SEAT_NOT_IN_ORDER(19),
+  EVENT_ON_SALE(20),
+  CLOSES_BEFORE_OPENING(21),
+  SCHEDULE_CHANGED(22);
 
   private static final Rejection[] VALUES = values();
 

@@ -73,8 +73,14 @@ public sealed interface Result {
       boolean onSale,
       boolean cancelled,
       int maxSeatsPerBuyer,
+      SaleTimes times,
       List<CategorySummary> categories,
       List<SectionSummary> sections)
+      implements Result {}
+
+  /** An event's totals. {@code settings} has no categories and no sections. */
+  record EventCounts(
+      EventSummary settings, int seatCount, int heldCount, int soldCount, int blockedCount)
       implements Result {}
 
   /** A page of the event list. */

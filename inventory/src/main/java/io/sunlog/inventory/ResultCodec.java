@@ -47,6 +47,8 @@ public final class ResultCodec {
   private static final int SECTIONS_ADDED = 17;
   private static final int BLOCK_CHANGED = 18;
   private static final int SEAT_MAP_PAGE = 19;
+  private static final int SCHEDULED_EVENT_SUMMARY = 20;
+  private static final int EVENT_COUNTS = 21;
 
   private static final byte[] ENCODED_DONE = writeResult(new Done());
   private static final Map<Rejection, byte[]> ENCODED_REJECTIONS = new EnumMap<>(Rejection.class);
@@ -88,7 +90,17 @@ public final class ResultCodec {
               ByteWriter.startMessage(SEAT_RANGE)
                   .writeNumber(range.from())
                   .writeBytes(range.states());
-          case EventSummary summary -> writeSummary(summary);
+          case EventSummary summary -> {
+            boolean scheduled = !summary.times().equals(SaleTimes.NONE);
+            yield writeSummary(
+                scheduled ? SCHEDULED_EVENT_SUMMARY : EVENT_SUMMARY, summary, scheduled);
+          }
+          case Result.EventCounts counts ->
+              writeSummary(EVENT_COUNTS, counts.settings(), true)
+                  .writeNumber(counts.seatCount())
+                  .writeNumber(counts.heldCount())
+                  .writeNumber(counts.soldCount())
+                  .writeNumber(counts.blockedCount());
           case Released released -> writeReleased(ByteWriter.startMessage(RELEASED), released);
           case Refunded refunded ->
               ByteWriter.startMessage(REFUNDED)
@@ -142,7 +154,15 @@ public final class ResultCodec {
           case EXPIRED -> new Expired(reader.readIds());
           case SEAT -> readSeat(reader);
           case SEAT_RANGE -> new SeatRange(reader.readInt(), reader.readBytes());
-          case EVENT_SUMMARY -> new SummaryReader(bytes, reader).readSummary();
+          case EVENT_SUMMARY, SCHEDULED_EVENT_SUMMARY ->
+              new SummaryReader(bytes, reader, type != EVENT_SUMMARY).readSummary();
+          case EVENT_COUNTS ->
+              new Result.EventCounts(
+                  new SummaryReader(bytes, reader, true).readSummary(),
+                  reader.readInt(),
+                  reader.readInt(),
+                  reader.readInt(),
+                  reader.readInt());
           case EVENT_PAGE ->
               new EventPage(
                   reader.readList(
@@ -187,17 +207,23 @@ public final class ResultCodec {
   /** Returns a reader of the result {@code bytes}, or null if it is not an {@link EventSummary}. */
   public static @Nullable SummaryReader openSummary(byte[] bytes) {
     ByteReader reader = new ByteReader();
-    return reader.startMessage(bytes) == EVENT_SUMMARY ? new SummaryReader(bytes, reader) : null;
+    int type = reader.startMessage(bytes);
+    return type == EVENT_SUMMARY || type == SCHEDULED_EVENT_SUMMARY
+        ? new SummaryReader(bytes, reader, type != EVENT_SUMMARY)
+        : null;
   }
 
   /** The counts follow the layout, so that an event encodes its layout only once. */
-  private static ByteWriter writeSummary(EventSummary summary) {
+  private static ByteWriter writeSummary(int type, EventSummary summary, boolean withTimes) {
     ByteWriter writer =
-        ByteWriter.startMessage(EVENT_SUMMARY)
+        ByteWriter.startMessage(type)
             .writeText(summary.eventId())
             .writeBoolean(summary.onSale())
             .writeBoolean(summary.cancelled())
             .writeNumber(summary.maxSeatsPerBuyer());
+    if (withTimes) {
+      summary.times().writeTo(writer);
+    }
     writer.writeNumber(summary.categories().size());
     for (Result.CategorySummary item : summary.categories()) {
       item.category()

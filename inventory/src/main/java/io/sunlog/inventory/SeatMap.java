@@ -52,6 +52,10 @@ final class SeatMap {
   /** For each section, its held and then its sold seats. */
   private final int[] counts;
 
+  // The sums of counts.
+  private int heldCount;
+  private int soldCount;
+
   /** For each category number, its held, sold and blocked seats; null without categories. */
   private final int @Nullable [] categoryCounts;
 
@@ -83,6 +87,8 @@ final class SeatMap {
     System.arraycopy(owners, 0, map.owners, 0, owners.length);
     System.arraycopy(runBounds, 0, map.runBounds, 0, runBounds.length);
     System.arraycopy(counts, 0, map.counts, 0, counts.length);
+    map.heldCount = heldCount;
+    map.soldCount = soldCount;
     if (categoryCounts != null && map.categoryCounts != null) {
       System.arraycopy(categoryCounts, 0, map.categoryCounts, 0, categoryCounts.length);
     }
@@ -240,6 +246,12 @@ final class SeatMap {
         counts, blocked == null ? NO_COUNTS : blocked.getCountsBySection());
   }
 
+  /** Adds the totals to {@code settings}. */
+  Result.EventCounts countSeats(Result.EventSummary settings) {
+    return new Result.EventCounts(
+        settings, getSeatCount(), heldCount, soldCount, blocked == null ? 0 : blocked.getCount());
+  }
+
   List<Result.CategorySummary> summarizeCategories() {
     if (categoryCounts == null) {
       return List.of();
@@ -353,6 +365,8 @@ final class SeatMap {
     bits[2 * word + 1] ^= (long) (sold ^ wasSold) << seat;
     counts[2 * section] += (taken - sold) - (wasTaken - wasSold);
     counts[2 * section + 1] += sold - wasSold;
+    heldCount += (taken - sold) - (wasTaken - wasSold);
+    soldCount += sold - wasSold;
     if (categoryCounts != null) {
       int category = layout.findCategory(section, seat);
       categoryCounts[3 * category] += (taken - sold) - (wasTaken - wasSold);

@@ -17,7 +17,9 @@ enum SnapshotPart {
   ORDER_PAGE,
   BLOCKED_SEATS,
   /** Replaces {@link #EVENT} for an event that has categories or rows, or is cancelled. */
-  EXTENDED_EVENT;
+  EXTENDED_EVENT,
+  /** An {@link #EXTENDED_EVENT} that is followed by {@link SaleTimes}. */
+  SCHEDULED_EVENT;
 
   private static final SnapshotPart[] VALUES = values();
   private static final int MAX_BODY_BYTES = 8 << 20;

@@ -16,6 +16,7 @@ public final class SummaryReader {
   private final boolean hasBlockedCounts;
   private final List<CategorySummary> categories = new ArrayList<>();
   private final int maxSeatsPerBuyer;
+  private final SaleTimes times;
   private final ByteReader layout;
   private final ByteReader counts;
   private int remainingSectionCount;
@@ -28,12 +29,13 @@ public final class SummaryReader {
   private int blockedCount;
 
   /** {@code reader} is after the header of {@code result}. The last section moves it to the end. */
-  SummaryReader(byte[] result, ByteReader reader) {
+  SummaryReader(byte[] result, ByteReader reader, boolean hasTimes) {
     this.result = result;
     eventId = reader.readText();
     onSale = reader.readBoolean();
     cancelled = reader.readBoolean();
     maxSeatsPerBuyer = reader.readInt();
+    times = hasTimes ? SaleTimes.readFrom(reader) : SaleTimes.NONE;
     for (int remaining = reader.readLength(); remaining > 0; remaining--) {
       categories.add(
           new CategorySummary(
@@ -66,6 +68,10 @@ public final class SummaryReader {
 
   public List<CategorySummary> getCategories() {
     return categories;
+  }
+
+  public SaleTimes getTimes() {
+    return times;
   }
 
   public int getMaxSeatsPerBuyer() {
@@ -122,7 +128,8 @@ public final class SummaryReader {
           new SectionSummary(
               new Section(name, seatCount, rowLength), heldCount, soldCount, blockedCount));
     }
-    return new EventSummary(eventId, onSale, cancelled, maxSeatsPerBuyer, categories, sections);
+    return new EventSummary(
+        eventId, onSale, cancelled, maxSeatsPerBuyer, times, categories, sections);
   }
 
   private void readLayout(ByteReader reader) {

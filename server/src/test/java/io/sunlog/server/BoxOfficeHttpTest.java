@@ -184,6 +184,33 @@ class BoxOfficeHttpTest {
     sendWrite(event + "/delete", "'force':true");
   }
 
+  @Test
+  void opensAScheduledSaleAndReadsItsTotalsAlone() throws Exception {
+    String event = "/v1/events/final";
+    String creation = "'event_id':'final','opens_at':'2100-05-01T10:00:00+09:00'," + SEAT_MAP;
+    assertInvalid(sendWrite("/v1/events", creation + ",'region':'atlantis'"), "region must be");
+    assertInvalid(sendWrite("/v1/events", creation + ",'on_sale':true"), "opens_at excludes");
+    sendWrite("/v1/events", creation);
+    sendWrite(event + "/block", "'from':2,'count':3");
+    assertFields(http.sendGet(event).body(), "'on_sale':false,'opens_at':'2100-05-01T01:00:00Z'");
+
+    sendWrite(event + "/update", "'opens_at':'2001-01-01T00:00:00Z'");
+    while (!http.sendGet(event + "?sections=true").body().get("on_sale").asBoolean()) {
+      Thread.sleep(10);
+    }
+    sendWrite(event + "/holds", "'buyer':'ana','count':2");
+    sendWrite(event + "/orders", "'buyer':'ben','count':1");
+    sendWrite(event + "/sections", "'sections':[{'name':'Boxes','seats':5}]");
+
+    JsonNode totals = http.sendGet(event + "?sections=false").body();
+    assertFields(
+        totals,
+        "'seats':530,'free':524,'held':2,'sold':1,'blocked':3,'sections':[],'categories':[]");
+    assertThat(totals.has("opens_at")).isFalse();
+    assertInvalid(http.sendGet(event + "?sections=no"), "sections must be true or false");
+    sendWrite(event + "/delete", "'force':true");
+  }
+
   private static void assertInvalid(Answer answer, String expectedText) {
     assertThat(answer.status()).isEqualTo(400);
     assertThat(answer.getText("message")).contains(expectedText);

@@ -186,6 +186,22 @@ public interface StateMachine {
     return getDueCommands(logTimeMillis);
   }
 
+  /** Returns, in constant time, what the applied commands have scheduled by the wall clock. */
+  default Timetable getTimetable() {
+    return Timetable.EMPTY;
+  }
+
+  /**
+   * Like {@link #getDueCommands(long, Set)}, for commands that are due at a wall time. The leader
+   * calls it from {@link Timetable#nextDueMillis} on. {@link #apply} gets no wall time, so a
+   * command should name the time for which it was scheduled.
+   *
+   * @param wallTimeMillis the median of the replicas' wall clocks, which can decrease
+   */
+  default List<byte[]> getTimetableCommands(long wallTimeMillis, Set<Long> pendingScopes) {
+    return List.of();
+  }
+
   /**
    * Captures the current state quickly, without copying it. Another thread writes the result while
    * {@link #apply} continues. A backup may write an earlier capture at the same time. The thread

@@ -9,6 +9,7 @@ import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.OpenEventRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatMap;
+import io.sunlog.api.v1.UpdateEventRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.WriteOptions;
 import java.io.IOException;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
 /** {@code sunlog event}. */
 @Command(
     name = "event",
-    description = "Create, extend, open, close, cancel, delete and read events.",
+    description = "Create, schedule, extend, open, close, cancel, delete and read events.",
     synopsisSubcommandLabel = "COMMAND")
 public final class EventCommand {
 
@@ -37,6 +38,7 @@ public final class EventCommand {
               description = "Default: no limit.")
           int maxSeatsPerBuyer,
       @Option(names = "--closed", description = "Do not put the event on sale yet.") boolean closed,
+      @Mixin ScheduleOptions schedule,
       @Mixin RemoteOptions remote,
       @Mixin WriteOptions write)
       throws IOException {
@@ -45,11 +47,25 @@ public final class EventCommand {
         CreateEventRequest.newBuilder()
             .setEventId(eventId)
             .setMaxSeatsPerBuyer(maxSeatsPerBuyer)
-            .setOnSale(!closed)
             .addAllSections(map.getSectionsList())
             .addAllCategories(map.getCategoriesList());
+    schedule.setFields(request::setOpensAt, request::setClosesAt, request::setRegion);
+    request.setOnSale(!closed && request.getOpensAt().isEmpty());
     write.runWrite(
         remote, Request.newBuilder().setCreateEvent(request), InventoryText::formatAcknowledgement);
+  }
+
+  @Command(name = "update", description = "Change an event's schedule. An empty value removes one.")
+  void updateEvent(
+      @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Mixin ScheduleOptions schedule,
+      @Mixin RemoteOptions remote,
+      @Mixin WriteOptions write)
+      throws IOException {
+    var request = UpdateEventRequest.newBuilder().setEventId(eventId);
+    schedule.setFields(request::setOpensAt, request::setClosesAt, request::setRegion);
+    write.runWrite(
+        remote, Request.newBuilder().setUpdateEvent(request), InventoryText::formatAcknowledgement);
   }
 
   @Command(name = "add-sections", description = "Append sections to an event.")
@@ -122,10 +138,14 @@ public final class EventCommand {
   @Command(name = "get", description = "Show the seat counts of an event.")
   void getEvent(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Option(names = "--totals", description = "Omit the sections and categories.") boolean totals,
       @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
-    read.runRead(remote, inventory -> inventory.getEvent(eventId), InventoryText::formatEvent);
+    read.runRead(
+        remote,
+        inventory -> totals ? inventory.getEventTotals(eventId) : inventory.getEvent(eventId),
+        InventoryText::formatEvent);
   }
 
   @Command(name = "map", description = "Show the rows, aisles and categories of an event.")

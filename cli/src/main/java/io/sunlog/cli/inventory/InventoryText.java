@@ -127,7 +127,7 @@ final class InventoryText {
           section.getBlocked());
     }
     int buyerLimit = event.getMaxSeatsPerBuyer();
-    return "%s: %s, %d seats, %d free, %d held, %d sold, %d blocked%s%n%s%s"
+    return "%s: %s, %d seats, %d free, %d held, %d sold, %d blocked%s%s%n%s%s"
         .formatted(
             TextTable.escapeText(event.getEventId()),
             event.getCancelled() ? "cancelled" : event.getOnSale() ? "on sale" : "not on sale",
@@ -137,8 +137,16 @@ final class InventoryText {
             event.getSold(),
             event.getBlocked(),
             buyerLimit == 0 ? "" : ", at most " + buyerLimit + " per buyer",
-            table.formatRows(),
+            formatSchedule(event),
+            event.getSectionsCount() == 0 ? "" : table.formatRows(),
             formatCategories(event));
+  }
+
+  private static String formatSchedule(EventSummary event) {
+    return TextTable.escapeText(
+        (event.hasOpensAt() ? ", opens at " + event.getOpensAt() : "")
+            + (event.hasClosesAt() ? ", closes at " + event.getClosesAt() : "")
+            + (event.hasRegion() ? ", for " + event.getRegion() : ""));
   }
 
   private static String formatCategories(EventSummary event) {

@@ -21,6 +21,7 @@ import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.Section;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.api.v1.UnblockSeatsRequest;
+import io.sunlog.api.v1.UpdateEventRequest;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Inventory;
@@ -218,6 +219,13 @@ class ClientTransportsTest {
                 .setBuyer(BUYER)
                 .setHoldId(holdId)
                 .build()));
+    check.accept(
+        inventory.updateEvent(
+            UpdateEventRequest.newBuilder()
+                .setEventId("e")
+                .setClosesAt("2100-01-01T00:00:00Z")
+                .build()));
+    check.accept(inventory.getEventTotals("e"));
     check.accept(inventory.cancelEvent("e"));
   }
 

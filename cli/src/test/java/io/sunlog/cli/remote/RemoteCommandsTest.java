@@ -216,6 +216,8 @@ class RemoteCommandsTest {
           event create e --section a:20:10 --closed | create_event {ID event_id: 'e' sections {name: 'a' seats: 20 row_length: 10} on_sale: false}
           event add-sections e --section b:5 | add_sections {ID event_id: 'e' sections {name: 'b' seats: 5}}
           event cancel e | cancel_event {ID event_id: 'e'}
+          event update e --opens-at t --closes-at= | update_event {ID event_id: 'e' opens_at: 't' closes_at: ''}
+          event get e --totals | get_event {event_id: 'e' sections: false}
           event map e --page-token s2 | get_seat_map {event_id: 'e' page_token: 's2'}
           event open e | open_event {ID event_id: 'e'}
           event close e | close_event {ID event_id: 'e'}

@@ -64,6 +64,7 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
       case ADD_SECTIONS -> createRoute(POST, event + "/sections", ResultCase.ADDED_SECTIONS);
       case BLOCK_SEATS -> createRoute(POST, event + "/block", ResultCase.BLOCK_RESULT);
       case UNBLOCK_SEATS -> createRoute(POST, event + "/unblock", ResultCase.BLOCK_RESULT);
+      case UPDATE_EVENT -> createRoute(POST, event + "/update", none);
       case CANCEL_EVENT -> createRoute(POST, event + "/cancel", none);
       case EXCHANGE_SEATS -> createRoute(POST, order + "/exchange", ResultCase.EXCHANGE_RESULT);
       case GET_SEAT_MAP -> createRoute(GET, event + "/map", ResultCase.SEAT_MAP);

@@ -32,6 +32,7 @@ import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.Timetable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -136,6 +137,7 @@ public final class Applier {
       long newDurationNanos = durationNanos;
       List<KindCost> newCosts = queue.getTimer().takeCosts();
       MemoryUse newMemoryUse = executor.getState().measureMemoryUse();
+      Timetable newTimetable = executor.getState().getTimetable();
       OperatorState newOperatorState = executor.getState().getOperatorState();
       publishedCount = appliedCount;
       records = new ArrayList<>();
@@ -145,6 +147,7 @@ public final class Applier {
             costs.recordCosts(newCosts);
             executionNanos += newDurationNanos;
             setOperatorState(newOperatorState);
+            timetable = newTimetable;
             publishRecords(newEntries, newRecords, newMemoryUse);
           });
     }
@@ -180,6 +183,7 @@ public final class Applier {
   private OperatorState operatorState;
   private TuningPolicy policy;
   private MemoryUse memoryUse;
+  private Timetable timetable;
   private long appliedBytes;
   private long executionNanos;
   private @Nullable Runnable deferredAction;
@@ -201,6 +205,7 @@ public final class Applier {
     LogPrefix prefix = state.getPrefix();
     queuedPosition = prefix.position();
     memoryUse = state.getExecutionState().measureMemoryUse();
+    timetable = state.getExecutionState().getTimetable();
     operatorState = state.getExecutionState().getOperatorState();
     policy = operatorState.overridePolicy(context.getConfiguredPolicy());
     executor = new StateExecutor(state.getExecutionState(), prefix, callbacks);
@@ -271,6 +276,11 @@ public final class Applier {
     return memoryUse;
   }
 
+  /** Returns what the applied state has scheduled by the wall clock. */
+  public Timetable getTimetable() {
+    return timetable;
+  }
+
   /** Returns the highest versions that this replica's code implements. */
   public Payload.ClusterVersion getSupportedVersion() {
     return supportedVersion;
@@ -312,12 +322,18 @@ public final class Applier {
         });
   }
 
-  /** Passes the commands that are due at {@code logTimeMillis}, if any, to {@code callback}. */
+  /** Passes the commands that are due at either time, if any, to {@code callback}. */
   public void requestDueCommands(
-      long logTimeMillis, Set<Long> pendingScopes, Consumer<List<byte[]>> callback) {
+      long logTimeMillis,
+      long wallTimeMillis,
+      Set<Long> pendingScopes,
+      Consumer<List<byte[]>> callback) {
     queue.addTask(
         _ -> {
-          List<byte[]> commands = executor.getState().getDueCommands(logTimeMillis, pendingScopes);
+          List<byte[]> commands =
+              new ArrayList<>(
+                  executor.getState().getTimetableCommands(wallTimeMillis, pendingScopes));
+          commands.addAll(executor.getState().getDueCommands(logTimeMillis, pendingScopes));
           if (!commands.isEmpty()) {
             callbacks.addCallback(
                 () -> {
@@ -416,6 +432,7 @@ public final class Applier {
       loads.setPager(installed.getExecutionState().getPager());
       queuedPosition = prefix.position();
       memoryUse = state.getExecutionState().measureMemoryUse();
+      timetable = state.getExecutionState().getTimetable();
       setOperatorState(state.getExecutionState().getOperatorState());
       queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
     }

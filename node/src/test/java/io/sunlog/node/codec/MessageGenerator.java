@@ -103,7 +103,8 @@ public final class MessageGenerator {
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
             random.nextLong(Timeouts.MAX_LEASE_NANOS),
             nextIndexes(),
-            random.nextBoolean() ? 0 : nextCount()),
+            random.nextBoolean() ? 0 : nextCount(),
+            nextCount()),
         new Message.VoteRequest(
             nextCount(),
             random.nextBoolean(),

@@ -68,7 +68,11 @@ final class JsonRequestReader {
   static void readParameter(String name, String text, boolean alreadySet, Message.Builder message) {
     FieldDescriptor field = findField(name, message);
     JsonNode node = MAPPER.getNodeFactory().textNode(text);
-    if (field.getJavaType() != FieldDescriptor.JavaType.STRING) {
+    if (field.getJavaType() == FieldDescriptor.JavaType.BOOLEAN) {
+      if (text.equals("true") || text.equals("false")) {
+        node = MAPPER.getNodeFactory().booleanNode(text.equals("true"));
+      }
+    } else if (field.getJavaType() != FieldDescriptor.JavaType.STRING) {
       try {
         node = MAPPER.getNodeFactory().numberNode(Long.parseLong(text));
       } catch (NumberFormatException e) {

@@ -26,6 +26,7 @@ public enum Role {
       case GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> FEED;
       case CREATE_CLIENT,
           CREATE_EVENT,
+          UPDATE_EVENT,
           OPEN_EVENT,
           CLOSE_EVENT,
           DELETE_EVENT,

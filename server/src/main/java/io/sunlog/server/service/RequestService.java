@@ -59,7 +59,7 @@ public final class RequestService implements ApiService {
     feedMonitor = new FeedMonitor(node, configuration);
     backups = new BackupService(node, configuration.membership());
     Membership membership = configuration.membership();
-    requests = new RequestTranslator(configuration.clusterId());
+    requests = new RequestTranslator(configuration.clusterId(), membership.members());
     overloadedResponse =
         requests
             .translateOutcome(0, new Outcome.Unknown(Outcome.Reason.OVERLOADED))

@@ -38,6 +38,10 @@ final class CommandFormatter {
           set.onSale()
               ? request.setOpenEvent(OpenEventRequest.newBuilder().setEventId(set.eventId()))
               : request.setCloseEvent(CloseEventRequest.newBuilder().setEventId(set.eventId()));
+      case Command.SetOnSaleAsScheduled set ->
+          formatCommand(new Command.SetOnSale(set.eventId(), set.onSale()));
+      case Command.UpdateEvent update ->
+          request.setUpdateEvent(SaleTimesTranslator.formatUpdate(update));
       case Command.DeleteEvent delete ->
           request.setDeleteEvent(
               DeleteEventRequest.newBuilder()
@@ -148,7 +152,7 @@ final class CommandFormatter {
   }
 
   private static CreateEventRequest.Builder formatCreateEvent(Command.CreateEvent create) {
-    return CreateEventRequest.newBuilder()
+    return SaleTimesTranslator.formatCreation(create.times())
         .setEventId(create.eventId())
         .setMaxSeatsPerBuyer(create.maxSeatsPerBuyer())
         .setOnSale(create.onSale())

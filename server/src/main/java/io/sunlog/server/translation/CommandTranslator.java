@@ -30,6 +30,7 @@ final class CommandTranslator {
   static Command parseCommand(Request request) {
     return switch (request.getOperationCase()) {
       case CREATE_EVENT -> parseCreateEvent(request.getCreateEvent());
+      case UPDATE_EVENT -> SaleTimesTranslator.parseUpdate(request.getUpdateEvent());
       case OPEN_EVENT -> new Command.SetOnSale(request.getOpenEvent().getEventId(), true);
       case CLOSE_EVENT -> new Command.SetOnSale(request.getCloseEvent().getEventId(), false);
       case DELETE_EVENT ->
@@ -121,7 +122,8 @@ final class CommandTranslator {
         create.getEventId(),
         SeatPlanTranslator.parsePlan(create.getSectionsList(), create.getCategoriesList()),
         create.getMaxSeatsPerBuyer(),
-        !create.hasOnSale() || create.getOnSale());
+        create.hasOnSale() ? create.getOnSale() : create.getOpensAt().isEmpty(),
+        SaleTimesTranslator.parseTimes(create));
   }
 
   private static Command parseRecord(ByteString data) {

@@ -1,6 +1,7 @@
 package io.sunlog.server.translation;
 
 import com.google.protobuf.ByteString;
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ActivateEntry;
 import io.sunlog.api.v1.ClusterVersionEntry;
 import io.sunlog.api.v1.ConfigurationEntry;
@@ -147,8 +148,18 @@ public final class FeedTranslator {
     }
     switch (stored.decodePayload()) {
       case Payload.ClientCommand client -> setClientWrite(entry, client, applied);
-      case Payload.ScheduledCommand scheduled ->
-          entry.setExpiry(formatExpiry(scheduled.command(), applied));
+      case Payload.ScheduledCommand scheduled -> {
+        Command command = CommandCodec.decodeCommand(scheduled.command());
+        if (command instanceof Command.ExpireHolds expire) {
+          entry.setExpiry(formatExpiry(expire, applied));
+        } else {
+          Command.SetOnSaleAsScheduled set = (Command.SetOnSaleAsScheduled) command;
+          entry.setWrite(
+              formatWrite(set, applied)
+                  .setClientId(WriteIdentity.SCHEDULE_CLIENT_PREFIX + set.eventId())
+                  .setSequence(set.dueMillis()));
+        }
+      }
       case Payload.NoOp noOp ->
           entry.setNoOp(NoOpEntry.newBuilder().setLeader(membership.getId(noOp.leader())));
       case Payload.Configuration configuration ->
@@ -267,16 +278,10 @@ public final class FeedTranslator {
       LogEntry.Builder entry, Payload.ClientCommand client, @Nullable AppliedEntry applied) {
     String clientId = clientIds.formatClientId(client.clientId());
     if (applied == null || applied.disposition() == AppliedEntry.Disposition.EXECUTED) {
-      WriteEntry.Builder write =
-          WriteEntry.newBuilder()
+      entry.setWrite(
+          formatWrite(CommandCodec.decodeCommand(client.command()), applied)
               .setClientId(clientId)
-              .setSequence(client.sequence())
-              .setRequest(
-                  CommandFormatter.formatCommand(CommandCodec.decodeCommand(client.command())));
-      if (applied != null) {
-        write.setResult(ResultTranslator.formatResult(entry.getIndex(), applied.result(), 0));
-      }
-      entry.setWrite(write);
+              .setSequence(client.sequence()));
     } else {
       entry.setSkippedWrite(
           SkippedWriteEntry.newBuilder()
@@ -286,8 +291,17 @@ public final class FeedTranslator {
     }
   }
 
-  private static ExpiryEntry.Builder formatExpiry(byte[] command, @Nullable AppliedEntry applied) {
-    Command.ExpireHolds expire = (Command.ExpireHolds) CommandCodec.decodeCommand(command);
+  private static WriteEntry.Builder formatWrite(Command command, @Nullable AppliedEntry applied) {
+    WriteEntry.Builder write =
+        WriteEntry.newBuilder().setRequest(CommandFormatter.formatCommand(command));
+    return applied == null
+        ? write
+        : write.setResult(
+            ResultTranslator.formatResult(applied.entry().getIndex(), applied.result(), 0));
+  }
+
+  private static ExpiryEntry.Builder formatExpiry(
+      Command.ExpireHolds expire, @Nullable AppliedEntry applied) {
     ExpiryEntry.Builder expiry =
         ExpiryEntry.newBuilder()
             .setEventId(expire.eventId())

@@ -26,7 +26,10 @@ final class QueryTranslator {
             get.getFrom(),
             get.getCount() == 0 ? Limits.MAX_RANGE_SEATS : get.getCount());
       }
-      case GET_EVENT -> new Query.GetEvent(request.getGetEvent().getEventId());
+      case GET_EVENT ->
+          new Query.GetEvent(
+              request.getGetEvent().getEventId(),
+              !request.getGetEvent().hasSections() || request.getGetEvent().getSections());
       case GET_SEAT_MAP ->
           new Query.GetSeatMap(
               request.getGetSeatMap().getEventId(),

@@ -7,18 +7,27 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.WriteId;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.QueryCodec;
+import java.util.List;
 
 /** Converts API requests to core requests, and their outcomes back. It is thread-safe. */
 public final class RequestTranslator {
 
   private final ClientIdCodec clientIds;
+  private final List<String> regions;
 
+  /** Creates a translator for which every {@code region} is invalid. */
   public RequestTranslator(String clusterId) {
+    this(clusterId, List.of());
+  }
+
+  public RequestTranslator(String clusterId, List<Membership.Member> members) {
+    regions = members.stream().map(Membership.Member::region).distinct().toList();
     clientIds = new ClientIdCodec(clusterId);
   }
 
@@ -37,10 +46,19 @@ public final class RequestTranslator {
       return new Request.Read(QueryCodec.encodeQuery(QueryTranslator.parseQuery(request)));
     }
     WriteId id = parseWriteId(WriteIdentity.readFrom(request));
+    checkRegion(request.getCreateEvent().getRegion());
+    checkRegion(request.getUpdateEvent().getRegion());
     byte[] command = CommandCodec.encodeCommand(CommandTranslator.parseCommand(request));
     return new Request.Write(
         new Payload.ClientCommand(
             id.clientId(), id.sequence(), id.firstUnansweredSequence(), command));
+  }
+
+  private void checkRegion(String region) {
+    if (!region.isEmpty() && !regions.contains(region)) {
+      throw new IllegalArgumentException(
+          "region must be one of " + regions + ", but is " + Limits.quoteText(region));
+    }
   }
 
   WriteId parseWriteId(WriteIdentity identity) {

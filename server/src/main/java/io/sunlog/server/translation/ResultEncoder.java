@@ -13,6 +13,7 @@ import io.sunlog.api.v1.SeatState;
 import io.sunlog.api.v1.SectionSummary;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
+import io.sunlog.inventory.SaleTimes;
 import io.sunlog.inventory.SummaryReader;
 
 /**
@@ -145,6 +146,9 @@ final class ResultEncoder {
       output.writeBytes(
           EventSummary.CATEGORIES_FIELD_NUMBER,
           ResultTranslator.formatCategory(category).toByteArray());
+    }
+    if (!summary.getTimes().equals(SaleTimes.NONE)) {
+      output.writeFields(SaleTimesTranslator.formatSummary(summary.getTimes()).build());
     }
     output.endMessage(start);
   }

@@ -66,6 +66,7 @@ final class ResultTranslator {
                   .setFrom(range.from())
                   .setStatesBytes(UnsafeByteOperations.unsafeWrap(range.states())));
       case Result.EventSummary summary -> response.setEvent(formatSummary(summary));
+      case Result.EventCounts counts -> response.setEvent(formatCounts(counts));
       case Result.EventPage page -> response.setEventPage(formatEventPage(page));
       case Result.FoundReservation found ->
           found.kind() == ReservationKind.HOLD
@@ -171,9 +172,19 @@ final class ResultTranslator {
         seat.blocked() ? SeatState.SEAT_STATE_BLOCKED : SeatState.SEAT_STATE_FREE);
   }
 
+  private static EventSummary.Builder formatCounts(Result.EventCounts counts) {
+    return formatSummary(counts.settings())
+        .setSeats(counts.seatCount())
+        .setFree(
+            counts.seatCount() - counts.heldCount() - counts.soldCount() - counts.blockedCount())
+        .setHeld(counts.heldCount())
+        .setSold(counts.soldCount())
+        .setBlocked(counts.blockedCount());
+  }
+
   private static EventSummary.Builder formatSummary(Result.EventSummary summary) {
     EventSummary.Builder event =
-        EventSummary.newBuilder()
+        SaleTimesTranslator.formatSummary(summary.times())
             .setEventId(summary.eventId())
             .setOnSale(summary.onSale())
             .setCancelled(summary.cancelled())

@@ -29,7 +29,12 @@ public final class SeatChangeTranslator {
       return List.of();
     }
     return switch (command) {
-      case Command.SetOnSale _, Command.CancelEvent _, Command.ExtendHold _ -> List.of();
+      case Command.SetOnSale _,
+          Command.SetOnSaleAsScheduled _,
+          Command.UpdateEvent _,
+          Command.CancelEvent _,
+          Command.ExtendHold _ ->
+          List.of();
       case Command.CreateEvent _, Command.DeleteEvent _, Command.AddSections _ -> null;
       case Command.SetBlocked set -> translateBlock(index, set, (Result.BlockChanged) result);
       case Command.SeatRequest _,

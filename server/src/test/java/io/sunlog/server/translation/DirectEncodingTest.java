@@ -20,6 +20,7 @@ import io.sunlog.inventory.Reservation;
 import io.sunlog.inventory.ReservationKind;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
+import io.sunlog.inventory.SaleTimes;
 import io.sunlog.inventory.Section;
 import java.io.IOException;
 import java.util.List;
@@ -90,6 +91,7 @@ final class DirectEncodingTest {
                 size > 1,
                 size == 1,
                 size - 1,
+                size == 1 ? SaleTimes.NONE : new SaleTimes(size, size + 1L, "tokyo"),
                 List.of(new Result.CategorySummary(new Category("é", true), 9 + size, 1, 2, 3)),
                 sections),
             new Result.Seat(0, 0, true, new Result.SeatDescription("Stalls", "Å", "12A", "P1")),

@@ -8,5 +8,8 @@ public enum FaultProfile {
   /** Every third fault is a rollback to a recent copy, among crashes, pauses and partitions. */
   ROLLBACKS,
   /** The standard faults, except stopped clocks, and reads that accept staleness. */
-  STALE_READS
+  STALE_READS,
+
+  /** The standard faults, with scheduled openings and closings, and reads of totals. */
+  SCHEDULED_SALES
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Draws inventory requests on few seats, so that they conflict and a stale read is visible. */
 final class RandomRequests {
@@ -25,14 +26,24 @@ final class RandomRequests {
   private final List<Reservation> orders = new ArrayList<>();
   private final Set<String> createdEvents = new HashSet<>();
   private final Set<String> cancelledEvents = new HashSet<>();
+  private @Nullable RandomSchedules schedules;
 
   RandomRequests(RandomChoices choices) {
     this.choices = choices;
     seatMaps = new RandomSeatMaps(choices);
   }
 
+  void addSchedules(RandomSchedules added) {
+    schedules = added;
+  }
+
   /** Returns a write without a client id and a sequence. */
   Request drawWrite() {
+    Request write = drawUnscheduledWrite();
+    return schedules == null ? write : schedules.varyWrite(write);
+  }
+
+  private Request drawUnscheduledWrite() {
     String eventId = choices.drawElement(EVENT_IDS);
     String buyer = choices.drawElement(BUYERS);
     int seat = drawSeat();
@@ -161,6 +172,10 @@ final class RandomRequests {
     Reservation hold = drawReservation(holds, "h1");
     Reservation order = drawReservation(orders, "o1");
     Request.Builder request = Request.newBuilder();
+    if (schedules != null && choices.drawBoolean(0.3)) {
+      request.getGetEventBuilder().setEventId(eventId).setSections(false);
+      return request.build();
+    }
     switch (choices.drawIndex(17)) {
       case 0 -> request.getListEventsBuilder();
       case 1 -> request.getGetHoldBuilder().setEventId(hold.eventId()).setHoldId(hold.id());

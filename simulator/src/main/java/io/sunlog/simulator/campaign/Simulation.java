@@ -98,6 +98,8 @@ public final class Simulation {
     Workload workload = new Workload(cluster, choices.split());
     if (profile == FaultProfile.STALE_READS) {
       workload.addStaleReads();
+    } else if (profile == FaultProfile.SCHEDULED_SALES) {
+      workload.addScheduledSales();
     }
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {

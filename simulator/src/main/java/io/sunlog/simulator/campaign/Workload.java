@@ -72,6 +72,10 @@ final class Workload {
     cluster.enableStaleReads();
   }
 
+  void addScheduledSales() {
+    requests.addSchedules(new RandomSchedules(cluster, choices));
+  }
+
   void pauseClients() {
     paused = true;
   }

@@ -61,7 +61,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final SimulatedCaller defaultCaller = new SimulatedCaller(this::getNowNanos);
   private final List<SimulatedReplica> replicas = new ArrayList<>();
-  private final RequestTranslator translator = new RequestTranslator(Environment.CLUSTER_ID);
+  private final RequestTranslator translator;
   private final List<RecordedCall> history = new ArrayList<>();
   private final List<ObservedEvent> events = new ArrayList<>();
   private final OperatorMonitor operators;
@@ -70,6 +70,7 @@ public final class SimulatedCluster {
 
   SimulatedCluster(ClusterBuilder options) {
     environment = new Environment(options);
+    translator = new RequestTranslator(Environment.CLUSTER_ID, environment.membership.members());
     operators = new OperatorMonitor(environment.membership);
     environment.eventListeners.add(events::add);
     network = new SimulatedNetwork(environment, this::deliverMessage);
@@ -288,6 +289,18 @@ public final class SimulatedCluster {
             : sendRequest(caller, gateway, translated);
     history.add(new RecordedCall(request, call));
     return call;
+  }
+
+  /** Returns the median of the running replicas' wall clocks, or 0 if none runs. */
+  public long readMedianWallTimeMillis() {
+    long[] times =
+        replicas.stream()
+            .map(SimulatedReplica::getProcess)
+            .filter(Objects::nonNull)
+            .mapToLong(process -> process.readClocks().wallTimeMillis())
+            .sorted()
+            .toArray();
+    return times.length == 0 ? 0 : times[(times.length - 1) / 2];
   }
 
   /** Returns the first write of {@code clientId}. An announcement is dated by a running replica. */

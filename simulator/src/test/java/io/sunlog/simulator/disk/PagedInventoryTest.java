@@ -13,7 +13,10 @@ import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.Query;
 import io.sunlog.inventory.QueryCodec;
+import io.sunlog.inventory.Rejection;
 import io.sunlog.inventory.ReservationKind;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
 import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.Section;
 import io.sunlog.node.storage.FileSystem;
@@ -24,6 +27,7 @@ import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StoredBytes;
 import io.sunlog.statemachine.StoredUnit;
+import io.sunlog.statemachine.Timetable;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -35,6 +39,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -147,6 +152,39 @@ class PagedInventoryTest implements SnapshotReader {
     assertThat(pager.listDamagedUnits()).isEmpty();
     assertSameState();
     fixture.close();
+  }
+
+  @Test
+  void startFindsScheduledSalesWithoutLoadingTheirEvents() throws IOException {
+    startReplica(disk);
+    fillEvents(50);
+    applyCommand(new Command.SetOnSale("e7", false));
+    applyCommand(new Command.UpdateEvent("e7", 5000L, 9000L, "tokyo"));
+    applyCommand(new Command.UpdateEvent("e8", null, 7000L, null));
+    applyCommand(new Command.UpdateEvent("e9", null, 1000L, null));
+    applyCommand(new Command.DeleteEvent("e9", true));
+    saveSnapshot();
+
+    restartReplica();
+
+    assertThat(inventory.getTimetable())
+        .isEqualTo(new Timetable(5000, List.of(new Timetable.Announcement("tokyo", 5000))));
+    assertThat(inventory.getTimetableCommands(4999, Set.of())).isEmpty();
+    List<byte[]> due = inventory.getTimetableCommands(7000, Set.of());
+    assertThat(due.stream().map(CommandCodec::decodeCommand))
+        .containsExactly(
+            new Command.SetOnSaleAsScheduled("e7", true, 5000),
+            new Command.SetOnSaleAsScheduled("e8", false, 7000));
+    assertThat(pager.findCommandLoads(due.getFirst())).containsExactly("e7");
+    due.forEach(this::applyCommand);
+    applyCommand(new Command.SetOnSale("e7", false));
+    applyCommand(due.getFirst());
+    assertThat(ResultCodec.decodeResult(results.getLast()))
+        .isEqualTo(new Result.Rejected(Rejection.SCHEDULE_CHANGED));
+    saveSnapshot();
+    restartReplica();
+    assertThat(inventory.getTimetable()).isEqualTo(new Timetable(9000, List.of()));
+    assertSameState();
   }
 
   @Test

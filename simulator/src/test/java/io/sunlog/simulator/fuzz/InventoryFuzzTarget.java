@@ -11,6 +11,7 @@ import io.sunlog.inventory.QueryCodec;
 import io.sunlog.inventory.ReservationKind;
 import io.sunlog.inventory.ResultCodec;
 import io.sunlog.inventory.Row;
+import io.sunlog.inventory.SaleTimes;
 import io.sunlog.inventory.SeatPlan;
 import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.SeatSet;
@@ -38,6 +39,7 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Query.GetSeat("e", 1),
             new Query.GetSeatRange("e", 0, 12),
             new Query.GetEvent("e"),
+            new Query.GetEvent("e", false),
             new Query.GetReservation("e", ReservationKind.HOLD, 2),
             new Query.ListReservations("e", ReservationKind.ORDER, "x", 0, 2),
             new Query.ListReservations("e", ReservationKind.ORDER, "", 0, 2),
@@ -73,6 +75,9 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Command.ExpireHolds("e", new long[] {2, 3}),
             new Command.CreateEvent("f", plan, 0, true),
             new Command.AddSections("e", plan),
+            new Command.UpdateEvent("e", null, 9L, "tokyo"),
+            new Command.SetOnSaleAsScheduled("e", false, 9),
+            new Command.CreateEvent("s", plan, 0, false, new SaleTimes(5, 9, "tokyo")),
             new Command.CancelEvent("e"),
             new Command.SetBlocked("e", true, new SeatSet.Interval(0, 1), "n"),
             new Command.SetBlocked("e", false, new SeatSelection.Named(new int[] {0, 4}), ""),

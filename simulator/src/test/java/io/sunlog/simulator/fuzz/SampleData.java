@@ -116,6 +116,7 @@ public final class SampleData {
             1000,
             1000,
             grants,
+            1,
             0),
         new Message.ProbeReply(1, 2, 1, 9, grant, 2, true),
         new Message.GrantProbe(2, 1, grants),

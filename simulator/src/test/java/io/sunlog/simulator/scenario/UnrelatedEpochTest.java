@@ -170,7 +170,8 @@ class UnrelatedEpochTest extends Scenario {
         reply.voteLeaseNanos(),
         reply.leaseNanos(),
         reply.renewedGrants(),
-        reply.unreachableLogTimeMillis());
+        reply.unreachableLogTimeMillis(),
+        reply.wallTimeMillis());
   }
 
   @Test

@@ -49,6 +49,9 @@ final class Leadership {
   /** The scopes whose scheduled command is on its way to the log, with the time since it left. */
   private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
 
+  /** Ends at the timetable's next time, if that is close. */
+  private ReplicaContext.@Nullable MinimumWait timetableWait;
+
   private boolean schedulingDue;
   private long lastScheduledIndex;
   private long lastBudgetIndex;
@@ -217,10 +220,19 @@ final class Leadership {
 
   /** A scheduled command passes through its scope's lease holder, like any other. */
   void proposeDueCommands(ProposalQueue proposals) {
-    if (!schedulingDue) {
+    if (!schedulingDue && !hasTimetableWaitEnded()) {
       return;
     }
     schedulingDue = false;
+    long wallTimeMillis = context.getMedianWallTimeMillis();
+    long delayMillis = applier.getTimetable().nextDueMillis() - wallTimeMillis;
+    timetableWait =
+        delayMillis > 0 && delayMillis <= 2 * SCHEDULING_INTERVAL_NANOS / Timeouts.MILLISECOND
+            ? context.startMinimumWait(delayMillis * Timeouts.MILLISECOND)
+            : null;
+    if (timetableWait != null) {
+      context.requestFlushBy(context.getNowNanos() + timetableWait.getRemainingNanos());
+    }
     scheduledScopes
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS));
@@ -228,8 +240,21 @@ final class Leadership {
 
     applier.requestDueCommands(
         log.getConfirmedLogTimeMillis(),
+        wallTimeMillis,
         scopesInFlight,
         dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
+  }
+
+  /** Requests a flush for the end of a wait that has not ended. */
+  private boolean hasTimetableWaitEnded() {
+    if (timetableWait == null) {
+      return false;
+    }
+    if (!timetableWait.hasEnded()) {
+      context.requestFlushBy(context.getNowNanos() + timetableWait.getRemainingNanos());
+      return false;
+    }
+    return applier.getAppliedIndex() >= lastScheduledIndex;
   }
 
   private void proposeCommands(

@@ -20,6 +20,7 @@ import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.Timetable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -139,6 +140,16 @@ public final class ExecutionState {
         sessions.getModelledBytes(),
         budget,
         pager == null ? stateMachine.getModelledBytes() : pager.getResidentBytes());
+  }
+
+  public Timetable getTimetable() {
+    return stateMachine.getTimetable();
+  }
+
+  public List<byte[]> getTimetableCommands(long wallTimeMillis, Set<Long> pendingScopes) {
+    return getTimetable().nextDueMillis() > wallTimeMillis
+        ? List.of()
+        : List.copyOf(stateMachine.getTimetableCommands(wallTimeMillis, pendingScopes));
   }
 
   public List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {

@@ -119,6 +119,7 @@ public sealed interface Message {
    * @param renewedGrants the ascending indexes of the grants that the replier renews as the leader
    * @param unreachableLogTimeMillis a leader's upper bound on the log times of the replicas that
    *     the requester does not reach, or 0
+   * @param wallTimeMillis the replier's wall clock, or 0
    */
   record HeartbeatReply(
       @Wire.Fixed long requesterBootId,
@@ -134,7 +135,8 @@ public sealed interface Message {
       @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long voteLeaseNanos,
       @Wire.Range(max = Timeouts.MAX_LEASE_NANOS) long leaseNanos,
       @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] renewedGrants,
-      long unreachableLogTimeMillis)
+      long unreachableLogTimeMillis,
+      @Wire.Signed long wallTimeMillis)
       implements Message {}
 
   /**

@@ -4,6 +4,7 @@ import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.clock.ClockReading;
 import io.sunlog.core.model.clock.LogClock;
+import io.sunlog.core.model.clock.MedianWallClock;
 import io.sunlog.core.model.clock.ReplicaTime;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.message.Message;
@@ -20,6 +21,7 @@ public final class ReplicaContext {
   private final RandomGenerator random;
   private final Effects effects;
   private final LogClock logClock;
+  private final MedianWallClock medianWallClock;
   private ReplicaTime time;
   private long wallTimeMillis;
   private boolean flushRequested;
@@ -31,6 +33,7 @@ public final class ReplicaContext {
     this.random = random;
     this.effects = effects;
     logClock = new LogClock(options.membership().getReplicaCount());
+    medianWallClock = new MedianWallClock(options.self(), options.membership().getReplicaCount());
     time = ReplicaTime.startAt(now);
     wallTimeMillis = now.wallTimeMillis();
   }
@@ -137,6 +140,15 @@ public final class ReplicaContext {
   /** Returns {@link ClockReading#wallTimeMillis}, on which no decision may depend. */
   public long getWallTimeMillis() {
     return wallTimeMillis;
+  }
+
+  public MedianWallClock getMedianWallClock() {
+    return medianWallClock;
+  }
+
+  /** Returns the wall time that a minority of wrong clocks cannot advance, or 0 if unknown. */
+  public long getMedianWallTimeMillis() {
+    return medianWallClock.readMillis(wallTimeMillis, time);
   }
 
   public LogClock getLogClock() {

@@ -1,0 +1,52 @@
+package io.sunlog.inventory;
+
+import java.time.Instant;
+
+/**
+ * An event's pending opening and closing, in milliseconds since 1970 UTC or {@link #NO_TIME}.
+ *
+ * @param region the buyers' region, or empty
+ */
+public record SaleTimes(long opensAtMillis, long closesAtMillis, String region) {
+  public static final long NO_TIME = 0;
+
+  /** The end of the year 9999. */
+  public static final long MAX_TIME_MILLIS = 253_402_300_799_999L;
+
+  public static final SaleTimes NONE = new SaleTimes(NO_TIME, NO_TIME, "");
+
+  public SaleTimes {
+    Limits.checkRange("opens_at", opensAtMillis, NO_TIME, MAX_TIME_MILLIS);
+    Limits.checkRange("closes_at", closesAtMillis, NO_TIME, MAX_TIME_MILLIS);
+    Limits.checkText("region", region, 0, Limits.MAX_TEXT_BYTES);
+    if (!areOrdered(opensAtMillis, closesAtMillis)) {
+      throw new IllegalArgumentException(
+          "closes_at must be after opens_at "
+              + Instant.ofEpochMilli(opensAtMillis)
+              + ", but is "
+              + Instant.ofEpochMilli(closesAtMillis));
+    }
+  }
+
+  static boolean areOrdered(long opensAtMillis, long closesAtMillis) {
+    return closesAtMillis == NO_TIME || opensAtMillis < closesAtMillis;
+  }
+
+  boolean hasOpening() {
+    return opensAtMillis != NO_TIME;
+  }
+
+  /** Returns the time of the next opening or closing, or {@link #NO_TIME}. */
+  long getNextMillis() {
+    return hasOpening() ? opensAtMillis : closesAtMillis;
+  }
+
+  ByteWriter writeTo(ByteWriter writer) {
+    return writer.writeNumber(opensAtMillis).writeNumber(closesAtMillis).writeText(region);
+  }
+
+  static SaleTimes readFrom(ByteReader reader) {
+    SaleTimes times = new SaleTimes(reader.readNumber(), reader.readNumber(), reader.readText());
+    return times.equals(NONE) ? NONE : times;
+  }
+}
