@@ -60,7 +60,7 @@ class ArchitectureTest {
           Map.entry("yaml", ""),
           Map.entry("api", ""),
           Map.entry("client", "api"),
-          Map.entry("server", "statemachine core controller node inventory yaml api"),
+          Map.entry("server", "statemachine core controller node inventory yaml api client"),
           Map.entry("checker", "api"),
           Map.entry(
               "simulator",

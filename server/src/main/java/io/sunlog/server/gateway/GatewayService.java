@@ -9,6 +9,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.ReplicaView;
 import io.sunlog.client.SunlogClient;
+import io.sunlog.server.monitoring.GatewayMetrics;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
@@ -30,7 +31,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Executes API requests at the replicas, through one client that batches and retries them. */
-public final class GatewayService implements ApiService, StreamHub.FailureRecorder, AutoCloseable {
+public final class GatewayService
+    implements ApiService, GatewayMetrics.Source, StreamHub.FailureRecorder, AutoCloseable {
   private final SunlogClient client;
   private final ClientNetwork network;
   private final StreamHub streams;
@@ -98,6 +100,7 @@ public final class GatewayService implements ApiService, StreamHub.FailureRecord
   }
 
   /** Returns the number of responses by the API's name of their outcome. */
+  @Override
   public Map<String, Long> getOutcomeCounts() {
     Map<String, Long> counts = new LinkedHashMap<>();
     outcomeCounts.forEach(
@@ -144,6 +147,7 @@ public final class GatewayService implements ApiService, StreamHub.FailureRecord
     draining = true;
   }
 
+  @Override
   public int getInFlightCount() {
     return client.getInFlightCount();
   }

@@ -3,18 +3,29 @@ package io.sunlog.server.monitoring;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.sunlog.server.gateway.GatewayService;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.stream.StreamHub;
+import java.util.Map;
 
 /** Produces a gateway's metrics in Prometheus's text format. */
 public final class GatewayMetrics {
+  /** The state of a gateway that the metrics describe. */
+  public interface Source {
+    boolean isReady();
+
+    int getInFlightCount();
+
+    Map<String, Long> getOutcomeCounts();
+
+    StreamHub getStreamHub();
+  }
+
   private final Labels labels;
-  private final GatewayService service;
+  private final Source service;
   private final ClientNetwork network;
   private final PrometheusRegistry registry;
 
-  public GatewayMetrics(
-      String clusterId, String gatewayId, GatewayService service, ClientNetwork network) {
+  public GatewayMetrics(String clusterId, String gatewayId, Source service, ClientNetwork network) {
     labels = Labels.of("cluster_id", clusterId, "gateway", gatewayId);
     this.service = service;
     this.network = network;

@@ -15,6 +15,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.support.Timeouts;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts of commands of two bytes, which are costly unless their second byte is 0. */
 final class AppendWindowTest {
@@ -108,6 +109,25 @@ final class AppendWindowTest {
     applyWindow();
 
     assertThat(fillWindow(COSTLY_OF_THE_SAME_KIND)).isBetween(1L, 16L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-30", withExceptions = AssertionError.class)
+  void costlyCommandsAfterAFewCheapOnesAreAppliedWithinTenSeconds() {
+    costlyCommandNanos = 60 * Timeouts.MILLISECOND;
+    for (int count = 0; count < 100; count++) {
+      CommandBatchBuilder builder = new CommandBatchBuilder();
+      builder.addCommand(
+          new Payload.ClientCommand(new ClientId(0, ++clientCount), 1, 0, CHEAP_COMMAND), 1);
+      CommandBatch batch = builder.build(BatchOrigin.NONE);
+      if (window.checkRoom() && window.admitCommands(batch, 0, /* divisible= */ true) > 0) {
+        fixture.log().appendBatch(1, batch, null);
+      }
+      applyWindow();
+    }
+
+    assertThat(fillWindow(COSTLY_OF_THE_SAME_KIND) * costlyCommandNanos)
+        .isLessThan(MAX_WRITE_GAP_NANOS);
   }
 
   @Test
