@@ -1,7 +1,5 @@
 package io.sunlog.inventory;
 
-import java.time.Instant;
-
 /**
  * An event's pending opening and closing, in milliseconds since 1970 UTC or {@link #NO_TIME}.
  *
@@ -21,10 +19,9 @@ public record SaleTimes(long opensAtMillis, long closesAtMillis, String region) 
     Limits.checkText("region", region, 0, Limits.MAX_TEXT_BYTES);
     if (!areOrdered(opensAtMillis, closesAtMillis)) {
       throw new IllegalArgumentException(
-          "closes_at must be after opens_at "
-              + Instant.ofEpochMilli(opensAtMillis)
-              + ", but is "
-              + Instant.ofEpochMilli(closesAtMillis));
+          "closes_at must be after opens_at, but is "
+              + (opensAtMillis - closesAtMillis)
+              + " ms before it");
     }
   }
 
