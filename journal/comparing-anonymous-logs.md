@@ -25,9 +25,26 @@ Only the last was built. The others were rejected by reasoning.
   The price is that step for a replica that was down for longer than the retention, or that has only a snapshot.
 - For OTHER-36, an absent prefix of version 1 or 2 becomes a gap below the expiry index, as that of version 3 does. A prefix that a restore skipped is absent again once all peers have reported.
 
+## A fork that was already applied (WRONG-160)
+
+One entry does not expose a fork that the old release had applied and then continued with common entries. That replica sold a seat twice.
+
+| Option | Result |
+|---|---|
+| Compare whole feeds | Misses a fork that is older than the retention, and reads gigabytes at the start |
+| Every replica installs the first leader's snapshot | The leader can be the diverged one, and all nine transfer the whole state |
+| The leader logs its digest | A diverged leader then fences the other eight, at every restart |
+| Compare at the first padding entry | Needs no new entry, but ties the comparison to an unrelated rule, and the simulator's converted disks already have padding |
+| **A `StateCheck` entry, and a majority of equal digests** | Chosen: `StateComparison` |
+
+Each replica applies the entries before the first committed check, hashes the state machine's snapshot on a storage thread, and reports that in its heartbeats. It runs no query and no later entry until a majority agrees.
+The agreed digest is part of the snapshot, so a replica that starts weeks later can still compare, and one that installs a later snapshot need not. Both sides of such a fork were acknowledged, so the fenced directory keeps its data.
+
+A first version ended the comparison with the epoch's identification, and made that wait for nine equal digests. It cost a second election in every upgrade, which `AnonymousEpochTest` refused. An identified epoch now has an even id, and so stays recognisable.
+Opaque bytes cannot be compared unless equal states write equal ones, so an embedded state machine must say so. `InventoryDifferentialTest` checks that for the inventory after each restore.
+
 ## Limits
 
-- A fork that the old release had already applied, and then continued with common entries, is not found. Only a comparison of whole feeds or states would find it, and that was not built.
 - Three holders that cannot reach each other for 4 s, one of them reverted, are the case of LOSS-12. They can then also diverge. This was reasoned, not tested.
 
 ## Evidence

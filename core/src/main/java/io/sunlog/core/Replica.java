@@ -57,6 +57,7 @@ import io.sunlog.core.recovery.PeerWatermarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.recovery.RevertDetector;
+import io.sunlog.core.recovery.StateComparison;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.state.context.Effects;
@@ -100,6 +101,7 @@ public final class Replica {
   private final RevertDetector revertDetector;
   private final CommitGuard commitGuard;
   private final LogComparison logComparison;
+  private final StateComparison stateComparison;
   private final Applier applier;
   private final Snapshotter snapshotter;
   private final SnapshotSender snapshotSender;
@@ -166,6 +168,7 @@ public final class Replica {
     local.log().addListener(recovery);
     applier =
         new Applier(context, local, state, scopeMachine, batchExecutor, new ApplierListener());
+    stateComparison = new StateComparison(context, local, applier);
     snapshotter = new Snapshotter(context, local, applier, snapshot);
     snapshotSender = new SnapshotSender(context);
     snapshotReceiver = new SnapshotReceiver(context, local, loader);
@@ -252,6 +255,7 @@ public final class Replica {
             loadMeter,
             feedHistory,
             versions,
+            stateComparison,
             tuner,
             new LatestReport());
     heartbeats =
@@ -406,6 +410,7 @@ public final class Replica {
                   logChunkSender.getNeededIndex(),
                   replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
       case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
+      case DiskEvent.SnapshotDigested digested -> stateComparison.completeDigest(digested);
       case DiskEvent.UnitsLoaded loaded -> applier.getLoads().completeLoad(loaded);
       case DiskEvent.UnitChunkRead read -> unitRepairer.completeRead(read);
       case DiskEvent.UnitRepaired repaired -> unitRepairer.completeRepair(repaired);
@@ -565,6 +570,7 @@ public final class Replica {
     leaderRole.flush();
     follower.commitOfferedEntries();
     flushDisk();
+    stateComparison.flush();
     applier.applyCommitted();
     follower.sendAcknowledgements();
     catchUp.flush();

@@ -17,6 +17,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.Recovery;
+import io.sunlog.core.recovery.StateComparison;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.state.context.LatestReport;
@@ -44,6 +45,7 @@ record Reporter(
     LoadMeter loadMeter,
     FeedHistory feedHistory,
     VersionGuard versions,
+    StateComparison stateComparison,
     Tuner tuner,
     LatestReport latest) {
 
@@ -89,7 +91,8 @@ record Reporter(
             local.disk().getMinWriteMicros(),
             local.elections().getLeaderLoss(),
             local.elections().getElectionsToReport()),
-        feedHistory.getReportedCoverage());
+        feedHistory.getReportedCoverage(),
+        stateComparison.getDigest());
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {

@@ -229,6 +229,11 @@ public final class Inventory implements StateMachine {
     return events.captureSnapshot(getAppliedIndex());
   }
 
+  @Override
+  public boolean hasCanonicalSnapshot() {
+    return true;
+  }
+
   @Nullable Event findEvent(String eventId) {
     return events.findEvent(eventId);
   }

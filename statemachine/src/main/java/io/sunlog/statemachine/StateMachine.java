@@ -209,4 +209,12 @@ public interface StateMachine {
    * disk.
    */
   Snapshot captureSnapshot();
+
+  /**
+   * Returns whether states that applied the same commands write the same snapshot bytes, also after
+   * a restore. An upgrade then detects a replica that has diverged. The result must be constant.
+   */
+  default boolean hasCanonicalSnapshot() {
+    return false;
+  }
 }

@@ -184,6 +184,7 @@ public final class Applier {
   private TuningPolicy policy;
   private MemoryUse memoryUse;
   private Timetable timetable;
+  private long unconfirmedLimit = Long.MAX_VALUE;
   private long appliedBytes;
   private long executionNanos;
   private @Nullable Runnable deferredAction;
@@ -322,6 +323,21 @@ public final class Applier {
         });
   }
 
+  /** Passes bytes that are equal on replicas of equal state to {@code callback}. */
+  public void captureComparableState(Consumer<Snapshot> callback) {
+    queue.addTask(
+        _ -> {
+          Snapshot snapshot = executor.getState().captureComparableState();
+          callbacks.addCallback(() -> callback.accept(snapshot));
+        });
+  }
+
+  /** Unless {@code index} is {@link Long#MAX_VALUE}, runs no query, and no entry after it. */
+  public void setUnconfirmedLimit(long index) {
+    unconfirmedLimit = index;
+    queries.setBlocked(index != Long.MAX_VALUE);
+  }
+
   /** Passes the commands that are due at either time, if any, to {@code callback}. */
   public void requestDueCommands(
       long logTimeMillis,
@@ -444,7 +460,8 @@ public final class Applier {
   }
 
   private long getQueueLimit() {
-    return Math.min(log.getCommitIndex(), state.getIndex() + MAX_QUEUED_INDEX_COUNT);
+    long lastIndex = Math.min(log.getCommitIndex(), unconfirmedLimit);
+    return Math.min(lastIndex, state.getIndex() + MAX_QUEUED_INDEX_COUNT);
   }
 
   private void runUntilSuspension() {

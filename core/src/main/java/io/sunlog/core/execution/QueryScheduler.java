@@ -81,6 +81,7 @@ public final class QueryScheduler {
   private final Consumer<ColdQueries> loader;
   private final ReplicaContext.Stopwatch sinceDelay;
   private int queuedQueryCount;
+  private boolean blocked;
 
   QueryScheduler(
       ReplicaContext context,
@@ -99,7 +100,11 @@ public final class QueryScheduler {
   }
 
   public boolean hasCapacity() {
-    return queuedQueryCount < MAX_QUEUED_QUERY_COUNT;
+    return !blocked && queuedQueryCount < MAX_QUEUED_QUERY_COUNT;
+  }
+
+  void setBlocked(boolean blocked) {
+    this.blocked = blocked;
   }
 
   /** Returns whether to do work that only saves a read some latency, such as a conflict test. */

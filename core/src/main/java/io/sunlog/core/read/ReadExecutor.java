@@ -92,6 +92,9 @@ final class ReadExecutor {
     while (!applyWaits.isEmpty() && applyWaits.element().reads().isCompleted()) {
       applyWaits.remove();
     }
+    while (!endedWaits.isEmpty() && endedWaits.getFirst().reads().isCompleted()) {
+      endedWaits.removeFirst();
+    }
   }
 
   private void addWait(ApplyWait wait) {

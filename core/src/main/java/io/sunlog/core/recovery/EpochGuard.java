@@ -95,7 +95,7 @@ public final class EpochGuard {
     }
     Epoch.Relation relation = epoch.getRelationTo(metadata.getEpoch());
     boolean hasLeader = heartbeat.monitoring().leader() != Membership.NO_REPLICA;
-    if (metadata.hasVotedForEpoch(epoch.id())
+    if (metadata.hasVotedForEpoch(epoch.getDerivedId())
         || (!hasData()
             && (hasLeader || relation == Epoch.Relation.DESCENDANT)
             && epoch.term()
@@ -139,7 +139,9 @@ public final class EpochGuard {
       enterEpoch(findRecoveredEpoch().createDescendant(id, request.term()));
     } else {
       enterEpoch(
-          Epoch.createRoot(id, isIdentification ? metadata.getEpoch().term() : request.term()));
+          isIdentification
+              ? metadata.getEpoch().createIdentified(id)
+              : Epoch.createRoot(id, request.term()));
     }
   }
 

@@ -108,6 +108,7 @@ record MessageValidator(int replicaCount) {
           Payload.Recovery _,
           Payload.Retention _,
           Payload.Padding _,
+          Payload.StateCheck _,
           Payload.WindowSize _,
           Payload.ActivateGrant _,
           Payload.ClusterVersion _,

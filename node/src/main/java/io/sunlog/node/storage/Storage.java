@@ -13,6 +13,7 @@ import io.sunlog.core.model.log.IdleLogTime;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.state.durable.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
@@ -278,6 +279,9 @@ public final class Storage implements Closeable {
         case DiskRequest.ReadUnitChunk read -> events.accept(UnitRequests.readChunk(read));
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
         case DiskRequest.RejectSnapshot reject -> UnitRequests.rejectSnapshot(reject, snapshots);
+        case DiskRequest.DigestSnapshot digest ->
+            events.accept(
+                new DiskEvent.SnapshotDigested(Digests.computeShortDigest(digest.snapshot())));
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
         case DiskRequest.WriteSnapshotChunk(long offset, byte[] data) -> {
           snapshots.writeChunk(offset, data);

@@ -326,7 +326,8 @@ public final class MessageGenerator {
             nextSmallCount(),
             nextIndexSet(),
             nextIndexSet(),
-            nextCount()));
+            nextCount()),
+        random.nextLong());
   }
 
   private MonitoringReport nextMonitoringReport() {
@@ -460,6 +461,7 @@ public final class MessageGenerator {
           nextChange("région"),
           new Payload.Recovery(nextCount(), 1L + nextSmallCount(), random.nextBoolean()),
           new Payload.Padding(1),
+          new Payload.StateCheck(),
           new Payload.WindowSize(Payload.WindowSize.MAX_SIZE),
           new Payload.GrantScopes(
               List.of(new Payload.GrantScopes.Witness(nextReplica(), random.nextLong())),

@@ -218,7 +218,8 @@ public final class FeedTranslator {
               PolicyEntry.newBuilder()
                   .setSetting(RETENTION_SETTING)
                   .setValue(Long.toString(firstIndex)));
-      case Payload.Padding _ -> entry.setPadding(PaddingEntry.getDefaultInstance());
+      case Payload.Padding _, Payload.StateCheck _ ->
+          entry.setPadding(PaddingEntry.getDefaultInstance());
       case Payload.WindowSize(int size) ->
           entry.setPolicy(
               PolicyEntry.newBuilder().setSetting(WINDOW_SETTING).setValue(Integer.toString(size)));

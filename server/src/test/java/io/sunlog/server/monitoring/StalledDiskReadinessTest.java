@@ -107,7 +107,8 @@ class StalledDiskReadinessTest {
             0,
             GatewayLoad.NONE,
             new MonitoringReport(0, 0, true, new long[4], 0, 0, null, List.of()),
-            FeedCoverage.EMPTY);
+            FeedCoverage.EMPTY,
+            /* stateDigest= */ 0);
     return new ReplicaStatus.PeerStatus(true, true, 0, 0, 0, heartbeat);
   }
 }

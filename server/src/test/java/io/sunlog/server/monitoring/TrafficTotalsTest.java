@@ -82,6 +82,7 @@ class TrafficTotalsTest {
         load,
         new MonitoringReport(
             0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, 0, null, List.of()),
-        FeedCoverage.EMPTY);
+        FeedCoverage.EMPTY,
+        /* stateDigest= */ 0);
   }
 }

@@ -18,6 +18,7 @@ import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.IssueClientId;
 import io.sunlog.core.model.request.Request.Read;
 import io.sunlog.core.model.request.Request.Write;
+import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
@@ -143,6 +144,7 @@ final class InventoryComparison {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     capturedSnapshot.writeTo(new DataOutputStream(bytes));
     DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes.toByteArray()));
+    byte[] expectedDigest = Digests.computeDigest(inventory.captureSnapshot());
     inventory = new InventoryFactory().restoreSnapshot(input);
     assertThat(input.available()).as("unread snapshot bytes").isZero();
     for (AppliedCommand applied : commandsSinceCapture) {
@@ -156,6 +158,9 @@ final class InventoryComparison {
     inventory.enableVersion(version);
     commandsSinceCapture.clear();
     capturedSnapshot = inventory.captureSnapshot();
+    assertThat(Digests.computeDigest(capturedSnapshot))
+        .as("the canonical snapshot")
+        .isEqualTo(expectedDigest);
   }
 
   private Response executeWrite(Request request) {

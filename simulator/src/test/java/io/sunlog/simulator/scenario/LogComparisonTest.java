@@ -12,9 +12,10 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs of one anonymous epoch. {@link RevertedMachineTest} has the forks that end a log. */
 class LogComparisonTest extends Scenario {
@@ -78,13 +79,8 @@ class LogComparisonTest extends Scenario {
    * that has applied a forked entry, and then the same entries as its peers.
    */
   @Test
-  @ExpectedToFail(value = "WRONG-160", withExceptions = AssertionError.class)
   void replicaThatDivergedUnderAnEarlierReleaseSellsNoSeatTwice() throws IOException {
-    runEarlierReleaseWithSale(SEAT + 1);
-    MemoryFileSystem divergedDisk = getReplica(TOKYO_1).copyDisk();
-    runEarlierReleaseWithSale(SEAT);
-    getReplica(TOKYO_1).rollBackDisk(divergedDisk);
-    getReplica(TOKYO_1).expectFailure();
+    stopWithDivergedReplicas(TOKYO_1);
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     assertWritesResume(getReplicasExcept(TOKYO_1));
@@ -93,6 +89,58 @@ class LogComparisonTest extends Scenario {
 
     assertThatCode(() -> cluster.runFor(ofSeconds(5))).doesNotThrowAnyException();
     assertThat(secondSale.isOk()).isFalse();
+    assertThat(getReplica(TOKYO_1).isRunning()).isFalse();
+    getReplica(TOKYO_1).wipeDisk();
+    healCluster();
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  /** The requests arrive before the first election, which either replica can win. */
+  @Test
+  void twoDivergedReplicasAnswerNoRequestFromTheirState() throws IOException {
+    stopWithDivergedReplicas(TOKYO_1, TOKYO_2);
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    for (int attempt = 0; attempt < 200; attempt++) {
+      submitOrder(TOKYO_1, SEAT);
+      submitRead(TOKYO_2, SEAT);
+      cluster.runFor(ofMillis(20));
+    }
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, TOKYO_2);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void divergedReplicaThatStartsLateIsFencedAfterItsPeersRestarted() throws IOException {
+    stopWithDivergedReplicas(TOKYO_1);
+    int[] peers = getReplicasExcept(TOKYO_1);
+    applyToReplicas(SimulatedReplica::startProcess, peers);
+    assertWritesResume(peers);
+    applyToReplicas(SimulatedReplica::killProcess, peers);
+    applyToReplicas(SimulatedReplica::startProcess, peers);
+    assertWritesResume(peers);
+
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReplica(TOKYO_1).isRunning()).isFalse();
+  }
+
+  private void stopWithDivergedReplicas(int... replicas) throws IOException {
+    runEarlierReleaseWithSale(SEAT + 1);
+    Map<Integer, MemoryFileSystem> divergedDisks = new TreeMap<>();
+    for (int replica : replicas) {
+      divergedDisks.put(replica, getReplica(replica).copyDisk());
+    }
+    runEarlierReleaseWithSale(SEAT);
+    divergedDisks.forEach(
+        (replica, disk) -> {
+          getReplica(replica).rollBackDisk(disk);
+          getReplica(replica).expectFailure();
+        });
   }
 
   private void runEarlierReleaseWithSale(int seat) throws IOException {

@@ -100,6 +100,7 @@ final class Messages {
         heartbeat.syncMicros(),
         heartbeat.load(),
         heartbeat.monitoring(),
-        heartbeat.feed());
+        heartbeat.feed(),
+        heartbeat.stateDigest());
   }
 }

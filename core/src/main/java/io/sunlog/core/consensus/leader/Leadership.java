@@ -12,6 +12,7 @@ import io.sunlog.core.model.log.IntentId;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.message.VoterState;
+import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
@@ -97,6 +98,10 @@ final class Leadership {
     // No command precedes a bootstrap's leader, or a recovery's in its index range.
     if (startsTerm && !(firstEntry instanceof Payload.RejoinAll)) {
       lastScheduledIndex = indexWindow.appendPadding();
+    }
+    if (local.metadata().getEpoch().hasAnonymousOrigin()
+        && applier.getState().getConfirmedDigest() == Digests.NONE) {
+      lastScheduledIndex = log.appendNew(replicator.getTerm(), new Payload.StateCheck());
     }
     // A term's first commit includes all its padding, also if a handoff precedes that commit.
     if (log.getTerm(log.getCommitIndex()) < replicator.getTerm()) {

@@ -15,6 +15,7 @@ import io.sunlog.core.model.log.WallClockOffset;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.Versions;
 import io.sunlog.statemachine.PagedSnapshot;
@@ -64,6 +65,7 @@ public final class AppliedState {
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
   private long retentionIndex = 1;
   private int indexWindowSize = Payload.WindowSize.MIN_SIZE;
+  private long confirmedDigest = Digests.NONE;
   private long index;
   private long term;
   private long logTimeMillis;
@@ -131,6 +133,15 @@ public final class AppliedState {
     return indexWindowSize;
   }
 
+  /** Returns the digest that a majority had at the first {@link Payload.StateCheck}, if any. */
+  public long getConfirmedDigest() {
+    return confirmedDigest;
+  }
+
+  public void confirmDigest(long digest) {
+    confirmedDigest = digest;
+  }
+
   /** Returns null for the state of a restore, or of an earlier release's snapshot. */
   public @Nullable EntryDigest findLastEntryDigest() {
     return lastEntry == null
@@ -181,6 +192,7 @@ public final class AppliedState {
       case Payload.Command _,
           Payload.NoOp _,
           Payload.Padding _,
+          Payload.StateCheck _,
           Payload.InitialSettings _,
           Payload.OperatorChange _,
           Payload.PolicyChange _,
@@ -206,6 +218,7 @@ public final class AppliedState {
         clusterVersion,
         retentionIndex,
         indexWindowSize,
+        confirmedDigest,
         getPrefix(),
         findLastEntryDigest(),
         capture,
@@ -237,6 +250,7 @@ public final class AppliedState {
         new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
         /* retentionIndex= */ 1,
         Payload.WindowSize.MIN_SIZE,
+        Digests.NONE,
         prefix,
         /* lastEntryDigest= */ null,
         capture,
@@ -247,6 +261,7 @@ public final class AppliedState {
       Payload.ClusterVersion clusterVersion,
       long retentionIndex,
       int indexWindowSize,
+      long confirmedDigest,
       LogPrefix prefix,
       @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
@@ -257,6 +272,7 @@ public final class AppliedState {
                 clusterVersion,
                 retentionIndex,
                 indexWindowSize,
+                confirmedDigest,
                 prefix,
                 lastEntryDigest,
                 capture,
@@ -275,6 +291,7 @@ public final class AppliedState {
       Payload.ClusterVersion clusterVersion,
       long retentionIndex,
       int indexWindowSize,
+      long confirmedDigest,
       LogPrefix prefix,
       @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
@@ -308,6 +325,7 @@ public final class AppliedState {
       if (lastEntryDigest != null) {
         output.writeLong(lastEntryDigest.digest());
       }
+      output.writeLong(confirmedDigest);
     };
   }
 
@@ -351,6 +369,7 @@ public final class AppliedState {
     IndexSet lostIndexes = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
     EntryDigest lastEntryDigest =
         version >= 4 && input.readBoolean() ? new EntryDigest(position, input.readLong()) : null;
+    long confirmedDigest = version >= 4 ? input.readLong() : Digests.NONE;
     AppliedState state =
         new AppliedState(
             prefix, SessionTable.restoreSnapshot(input, limits), factory.restoreSnapshot(input));
@@ -365,6 +384,7 @@ public final class AppliedState {
     state.indexWindowSize = indexWindowSize;
     state.executionState.enableVersion(clusterVersion);
     state.lostIndexes = lostIndexes;
+    state.confirmedDigest = confirmedDigest;
     state.loadedDigest = lastEntryDigest;
     return state;
   }

@@ -4,12 +4,10 @@ import io.sunlog.core.model.support.Digests;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.DigestInputStream;
-import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 
@@ -27,19 +25,14 @@ public record CheckedFactory(StateMachineFactory factory) implements StateMachin
     StateMachine restored = factory.restoreSnapshot(new DataInputStream(content));
     long unreadBytes = content.transferTo(OutputStream.nullOutputStream());
     // A state that writes the same snapshot again has omitted only a trailer.
-    if (unreadBytes > 0 && !Arrays.equals(computeDigest(restored), digest.digest())) {
+    if (unreadBytes > 0
+        && !Arrays.equals(Digests.computeDigest(restored.captureSnapshot()), digest.digest())) {
       throw new IOException(
           "restoreSnapshot left the last "
               + unreadBytes
               + " bytes of the snapshot unread; it must read all that Snapshot.writeTo wrote");
     }
     return restored;
-  }
-
-  private static byte[] computeDigest(StateMachine stateMachine) throws IOException {
-    var output = new DigestOutputStream(OutputStream.nullOutputStream(), Digests.createSha256());
-    stateMachine.captureSnapshot().writeTo(new DataOutputStream(output));
-    return output.getMessageDigest().digest();
   }
 
   /**

@@ -165,6 +165,11 @@ public final class ExecutionState {
         stateMachine.captureSnapshot());
   }
 
+  /** Returns the state machine's snapshot if that is canonical, and otherwise an empty one. */
+  public Snapshot captureComparableState() {
+    return stateMachine.hasCanonicalSnapshot() ? stateMachine.captureSnapshot() : _ -> {};
+  }
+
   /** The image includes the executed commands of an incomplete entry after {@code index}. */
   StateImage captureStateMachine(long index, long logTimeMillis) {
     return new StateImage(

@@ -28,6 +28,8 @@ public sealed interface DiskEvent {
 
   record ChunkWritten(int sizeBytes) implements DiskEvent {}
 
+  record SnapshotDigested(long digest) implements DiskEvent {}
+
   /** {@code failure} describes the damage that has ended the load, or is null. */
   record UnitsLoaded(DiskRequest.LoadUnits request, @Nullable String failure)
       implements DiskEvent {}

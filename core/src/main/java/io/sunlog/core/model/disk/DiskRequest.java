@@ -45,7 +45,11 @@ public sealed interface DiskRequest {
       case ReadUnitChunk _, RepairUnit _ -> Queue.QUERY_LOAD;
       case RejectSnapshot _ -> Queue.COMMAND_LOAD;
       case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
-      case SaveSnapshot _, WriteSnapshotChunk _, InstallSnapshot _, DeleteSnapshots _ ->
+      case SaveSnapshot _,
+          DigestSnapshot _,
+          WriteSnapshotChunk _,
+          InstallSnapshot _,
+          DeleteSnapshots _ ->
           Queue.SNAPSHOT;
     };
   }
@@ -150,6 +154,9 @@ public sealed interface DiskRequest {
    */
   record LoadUnits(Pager pager, List<String> units, boolean forCommand, boolean optional)
       implements DiskRequest {}
+
+  /** Answers {@link DiskEvent.SnapshotDigested}. */
+  record DigestSnapshot(Snapshot snapshot) implements DiskRequest {}
 
   /** Reads {@code bytes} for {@code peer}. Answers {@link DiskEvent.UnitChunkRead}. */
   record ReadUnitChunk(int peer, Message.UnitChunkRequest message, StoredBytes bytes)

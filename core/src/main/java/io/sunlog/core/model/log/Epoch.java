@@ -57,6 +57,16 @@ public record Epoch(@Wire.Fixed long id, long term, @Wire.Fixed List<Long> ances
     return new Epoch(id, term, List.of());
   }
 
+  /** Returns this anonymous epoch with an even id, from a result of {@link #deriveId}. */
+  public Epoch createIdentified(long derivedId) {
+    return createRoot(derivedId & ~1L, term);
+  }
+
+  /** Returns the result of {@link #deriveId} for the election that started this epoch. */
+  public long getDerivedId() {
+    return id | 1;
+  }
+
   public Epoch createDescendant(long descendantId, long descendantTerm) {
     return new Epoch(
         descendantId,
@@ -94,6 +104,11 @@ public record Epoch(@Wire.Fixed long id, long term, @Wire.Fixed List<Long> ances
 
   public boolean isAnonymous() {
     return id == ANONYMOUS_ID;
+  }
+
+  /** Returns whether this epoch is anonymous, or from {@link #createIdentified}. */
+  public boolean hasAnonymousOrigin() {
+    return !isNone() && id % 2 == 0;
   }
 
   /** Returns what this epoch is to {@code other}. {@link #NONE} is unrelated to every other. */

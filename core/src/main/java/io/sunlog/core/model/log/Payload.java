@@ -60,6 +60,11 @@ public sealed interface Payload {
     }
   }
 
+  /**
+   * Precedes this protocol's commands in a log of anonymous origin. All states are compared there.
+   */
+  record StateCheck() implements Payload {}
+
   /** New quorum sizes, in force as soon as the entry is in a log. */
   record Configuration(QuorumConfiguration quorums) implements Payload {}
 

@@ -32,6 +32,7 @@ final class PayloadCodec {
   private static final byte GRANT_SCOPES = 50;
   static final byte PADDING = 60;
   private static final byte WINDOW_SIZE = 61;
+  private static final byte STATE_CHECK = 62;
 
   /** Precedes a {@link CommandBatch}, which is not a payload. */
   static final byte COMMAND_BATCH = 14;
@@ -45,6 +46,7 @@ final class PayloadCodec {
         + switch (payload) {
           case Payload.ClientCommand client -> CLIENT_HEADER_BYTES + client.command().length;
           case Payload.ScheduledCommand scheduled -> scheduled.command().length;
+          case Payload.StateCheck _ -> 0;
           case Payload.NoOp _ -> 1;
           case Payload.Padding _, Payload.WindowSize _ -> Integer.BYTES;
           case Payload.Retention _ -> Long.BYTES;
@@ -84,6 +86,7 @@ final class PayloadCodec {
       case Payload.ScheduledCommand(byte[] command) -> output.put(SCHEDULED_COMMAND).put(command);
       case Payload.NoOp(int leader) -> output.put(NO_OP).put((byte) leader);
       case Payload.Padding(int indexCount) -> output.put(PADDING).putInt(indexCount);
+      case Payload.StateCheck _ -> output.put(STATE_CHECK);
       case Payload.WindowSize(int size) -> output.put(WINDOW_SIZE).putInt(size);
       case Payload.Configuration(QuorumConfiguration quorums) ->
           output
@@ -169,6 +172,7 @@ final class PayloadCodec {
       case SCHEDULED_COMMAND -> new Payload.ScheduledCommand(readRemainingBytes(input));
       case NO_OP -> new Payload.NoOp(input.get());
       case PADDING -> new Payload.Padding(input.getInt());
+      case STATE_CHECK -> new Payload.StateCheck();
       case WINDOW_SIZE -> new Payload.WindowSize(input.getInt());
       case CONFIGURATION ->
           new Payload.Configuration(new QuorumConfiguration(input.get(), input.get()));

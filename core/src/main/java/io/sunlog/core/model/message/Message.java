@@ -75,6 +75,8 @@ public sealed interface Message {
    * @param jitterMillis for each replica, by how much its slowest reply of the last 2 s exceeded
    *     that round trip
    * @param streamsId changes whenever a peer reopens a stream to the sender
+   * @param stateDigest of its state at the first {@link
+   *     io.sunlog.core.model.log.Payload.StateCheck}, or 0
    */
   record Heartbeat(
       Epoch epoch,
@@ -99,7 +101,8 @@ public sealed interface Message {
       @Wire.Signed int syncMicros,
       GatewayLoad load,
       MonitoringReport monitoring,
-      FeedCoverage feed)
+      FeedCoverage feed,
+      @Wire.Signed long stateDigest)
       implements Message {
     public Candidacy getCandidacy(int sender) {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);

@@ -183,7 +183,7 @@ public final class Metadata {
       witnessedCommit = LogPosition.ORIGIN;
     }
     epoch = newEpoch;
-    votedEpochIds.subList(0, votedEpochIds.indexOf(newEpoch.id()) + 1).clear();
+    votedEpochIds.subList(0, votedEpochIds.indexOf(newEpoch.getDerivedId()) + 1).clear();
     changed = true;
   }
 
