@@ -34,6 +34,7 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
           CANCEL_EVENT,
           UPDATE_EVENT,
           EXCHANGE_SEATS,
+          EXECUTE_TRANSACTION,
           APPEND_RECORD ->
           true;
       default -> false;
@@ -125,6 +126,11 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       }
       case EXCHANGE_SEATS -> {
         var write = request.getExchangeSeats();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case EXECUTE_TRANSACTION -> {
+        var write = request.getExecuteTransaction();
         yield new WriteIdentity(
             write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
       }
@@ -235,6 +241,12 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       case EXCHANGE_SEATS ->
           builder
               .getExchangeSeatsBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case EXECUTE_TRANSACTION ->
+          builder
+              .getExecuteTransactionBuilder()
               .setClientId(clientId)
               .setSequence(sequence)
               .setFirstUnansweredSequence(firstUnansweredSequence);

@@ -7,12 +7,14 @@ import io.sunlog.api.v1.Order;
 import io.sunlog.api.v1.ReleasedHold;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * A hold or an order in the model.
  *
- * @param index the log index of its creation
+ * @param index the log index of its creation, plus {@link #ORDINAL_UNIT} for each earlier write of
+ *     its transaction
  * @param seats in ascending order
  * @param deadlineMillis 0 for an order
  * @param paymentReference empty for a hold
@@ -28,17 +30,42 @@ record Booking(
   static final String HOLD_PREFIX = "h";
   static final String ORDER_PREFIX = "o";
 
-  /** Returns the log index in {@code id}, or 0 if it is not {@code prefix} and a log index. */
+  /** It exceeds every log index. */
+  static final long ORDINAL_UNIT = 1L << 55;
+
+  static final Comparator<Long> CREATION_ORDER =
+      Comparator.<Long>comparingLong(index -> index % ORDINAL_UNIT)
+          .thenComparingLong(index -> index);
+
+  private static final int MAX_ORDINAL = 99;
+
+  /** Returns the {@link #index} that {@code id} names, or 0 if it has another form. */
   static long parseId(String prefix, String id) {
     if (!id.startsWith(prefix)) {
       return 0;
     }
+    int end = id.contains("-") ? id.indexOf('-') : id.length();
     try {
-      long index = Long.parseLong(id, prefix.length(), id.length(), 10);
-      return index > 0 && id.equals(prefix + index) ? index : 0;
+      long index = Long.parseLong(id, prefix.length(), end, 10);
+      int ordinal = end == id.length() ? 0 : Integer.parseInt(id, end + 1, id.length(), 10);
+      if (index < 1 || index >= ORDINAL_UNIT || ordinal < 0 || ordinal > MAX_ORDINAL) {
+        return 0;
+      }
+      index += ordinal * ORDINAL_UNIT;
+      return id.equals(formatId(prefix, index)) ? index : 0;
     } catch (NumberFormatException e) {
       return 0;
     }
+  }
+
+  static String formatId(String prefix, long index) {
+    return index < ORDINAL_UNIT
+        ? prefix + index
+        : prefix + index % ORDINAL_UNIT + "-" + index / ORDINAL_UNIT;
+  }
+
+  boolean isCreatedAfter(long otherIndex) {
+    return CREATION_ORDER.compare(index, otherIndex) > 0;
   }
 
   static int[] toArray(List<Integer> seats) {
@@ -71,7 +98,7 @@ record Booking(
 
   Hold toHold() {
     return Hold.newBuilder()
-        .setHoldId(HOLD_PREFIX + index)
+        .setHoldId(formatId(HOLD_PREFIX, index))
         .setBuyer(buyer)
         .addAllSeats(listSeats())
         .setDeadlineLogTimeMs(deadlineMillis)
@@ -80,14 +107,14 @@ record Booking(
 
   ReleasedHold toReleasedHold() {
     return ReleasedHold.newBuilder()
-        .setHoldId(HOLD_PREFIX + index)
+        .setHoldId(formatId(HOLD_PREFIX, index))
         .addAllSeats(listSeats())
         .build();
   }
 
   Order toOrder() {
     return Order.newBuilder()
-        .setOrderId(ORDER_PREFIX + index)
+        .setOrderId(formatId(ORDER_PREFIX, index))
         .setBuyer(buyer)
         .addAllSeats(listSeats())
         .setPaymentReference(paymentReference)

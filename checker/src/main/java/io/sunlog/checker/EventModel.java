@@ -4,11 +4,12 @@ import static io.sunlog.checker.Booking.HOLD_PREFIX;
 
 import io.sunlog.api.v1.CreateEventRequest;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,9 @@ final class EventModel {
   final int maxSeatsPerBuyer;
 
   /** By log index, in ascending order, as are {@link #orders}. */
-  final SequencedMap<Long, Booking> holds = new LinkedHashMap<>();
+  final SequencedMap<Long, Booking> holds = new TreeMap<>(Booking.CREATION_ORDER);
 
-  final SequencedMap<Long, Booking> orders = new LinkedHashMap<>();
+  final SequencedMap<Long, Booking> orders = new TreeMap<>(Booking.CREATION_ORDER);
   SeatStates seats;
   boolean onSale;
   boolean cancelled;
@@ -37,6 +38,7 @@ final class EventModel {
   private final IntConsumer seatChangeListener;
   private long layoutBytes;
   private long bookingBytes;
+  private @Nullable List<Runnable> rollbackSteps;
 
   EventModel(CreateEventRequest request, IntConsumer seatChangeListener) {
     id = request.getEventId();
@@ -61,6 +63,24 @@ final class EventModel {
   void extendLayout(SeatLayout extended) {
     seats = seats.copyToLayout(extended);
     layoutBytes = computeLayoutBytes(extended);
+  }
+
+  /** Adds to {@code steps} what reverts the changes before {@link #endTransaction}, in reverse. */
+  void beginTransaction(List<Runnable> steps) {
+    boolean wasOnSale = onSale;
+    String previousOpensAt = opensAt;
+    steps.add(
+        () -> {
+          onSale = wasOnSale;
+          opensAt = previousOpensAt;
+        });
+    rollbackSteps = steps;
+    seats.rollbackSteps = steps;
+  }
+
+  void endTransaction() {
+    rollbackSteps = null;
+    seats.rollbackSteps = null;
   }
 
   boolean exceedsBuyerLimit(String buyer, int addedSeatCount) {
@@ -93,11 +113,18 @@ final class EventModel {
       setSeatStates(replaced, SeatStates.FREE);
     }
     setSeatStates(booking, booking.isHold() ? SeatStates.HELD : SeatStates.SOLD);
+    if (rollbackSteps != null) {
+      rollbackSteps.add(
+          replaced == null ? () -> removeBooking(booking) : () -> putBooking(replaced));
+    }
   }
 
   void removeBooking(Booking booking) {
     (booking.isHold() ? holds : orders).remove(booking.index());
     setSeatStates(booking, SeatStates.FREE);
+    if (rollbackSteps != null) {
+      rollbackSteps.add(() -> putBooking(booking));
+    }
   }
 
   private void setSeatStates(Booking booking, byte state) {

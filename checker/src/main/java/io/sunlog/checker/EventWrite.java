@@ -212,7 +212,7 @@ record EventWrite(
     long holdIndex = Booking.parseId(HOLD_PREFIX, purchase.getHoldId());
     List<Booking> laterOrders =
         event.orders.sequencedValues().reversed().stream()
-            .takeWhile(order -> holdIndex > 0 && order.index() > holdIndex)
+            .takeWhile(order -> holdIndex > 0 && order.isCreatedAfter(holdIndex))
             .filter(order -> order.buyer().equals(purchase.getBuyer()))
             .toList();
     return laterOrders.reversed().stream()
@@ -264,7 +264,7 @@ record EventWrite(
     }
     RefundResult.Builder result =
         RefundResult.newBuilder()
-            .setOrderId(ORDER_PREFIX + order.index())
+            .setOrderId(Booking.formatId(ORDER_PREFIX, order.index()))
             .addAllSeats(refundedSeats)
             .addAllRemainingSeats(remainingSeats)
             .setPaymentReference(order.paymentReference());
@@ -286,7 +286,7 @@ record EventWrite(
     return createOk()
         .setExchangeResult(
             ExchangeResult.newBuilder()
-                .setOrderId(ORDER_PREFIX + order.index())
+                .setOrderId(Booking.formatId(ORDER_PREFIX, order.index()))
                 .addAllSeats(seats)
                 .addAllFreedSeats(subtractSeats(order.listSeats(), seats))
                 .addAllSoldSeats(subtractSeats(seats, order.listSeats()))
@@ -299,7 +299,7 @@ record EventWrite(
     return createOk()
         .setHoldResult(
             HoldResult.newBuilder()
-                .setHoldId(HOLD_PREFIX + hold.index())
+                .setHoldId(Booking.formatId(HOLD_PREFIX, hold.index()))
                 .addAllSeats(hold.listSeats())
                 .setExpiresInS((int) ((hold.deadlineMillis() - logTimeMillis) / 1000)))
         .build();
@@ -311,7 +311,7 @@ record EventWrite(
     return createOk()
         .setOrderResult(
             OrderResult.newBuilder()
-                .setOrderId(ORDER_PREFIX + index)
+                .setOrderId(Booking.formatId(ORDER_PREFIX, index))
                 .addAllSeats(order.listSeats()))
         .build();
   }

@@ -26,6 +26,12 @@ final class Fingerprints {
   static long hashResult(Response response) {
     long hash = (OFFSET_BASIS ^ response.getResultCase().getNumber()) * PRIME;
     hash = hashBytes(hash, response.getReason().getBytes(StandardCharsets.UTF_8));
+    if (response.getTransactionResult().getResultsCount() > 0) {
+      for (Response part : Responses.listResults(response)) {
+        hash = (hash ^ hashResult(part) ^ part.getOutcomeValue() ^ part.getIndex()) * PRIME;
+      }
+      return hash;
+    }
     Message result =
         response.hasHoldResult()
             ? response.getHoldResult().toBuilder().clearExpiresInS().build()

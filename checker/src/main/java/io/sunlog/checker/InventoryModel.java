@@ -11,11 +11,15 @@ import io.sunlog.api.v1.ExpiryEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.TransactionResult;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ public final class InventoryModel {
   static final String BUDGET_REASON = "memory_budget_exceeded";
 
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
+  private static final int MAX_TRANSACTION_WRITES = 100;
   private static final int MAX_SECTIONS_PER_EVENT = 4096;
   private static final int MAX_CATEGORIES_PER_EVENT = 60;
   private static final int MAX_MAP_ITEMS_PER_EVENT = 100_000;
@@ -57,6 +62,11 @@ public final class InventoryModel {
   /** Returns whether two responses have the same outcome, reason and result. */
   public static boolean hasSameResult(Response first, Response second) {
     return Responses.hasSameResult(first, second);
+  }
+
+  /** Returns whether a transaction can contain the operation of {@code write}. */
+  public static boolean isTransactional(Request write) {
+    return Requests.isTransactional(write);
   }
 
   /** Executes {@code write} at log index {@code index} and log time {@code logTimeMillis}. */
@@ -166,6 +176,9 @@ public final class InventoryModel {
     if (write.hasAppendRecord()) {
       return createOk().build();
     }
+    if (write.hasExecuteTransaction()) {
+      return executeTransaction(index, logTimeMillis, Requests.listWrites(write));
+    }
     if (write.hasCreateEvent()) {
       return createEvent(write.getCreateEvent());
     }
@@ -195,6 +208,53 @@ public final class InventoryModel {
                 .applyWrite(write);
     size = size.subtractSize(previous).addSize(ModelledSize.measureEvent(event));
     return response;
+  }
+
+  private Response executeTransaction(long index, long logTimeMillis, List<Request> writes) {
+    if (writes.isEmpty()
+        || writes.size() > MAX_TRANSACTION_WRITES
+        || !writes.stream().allMatch(Requests::isTransactional)) {
+      throw new IllegalArgumentException(
+          "writes must be 1 to 100 writes that a transaction allows");
+    }
+    Set<String> eventIds = new LinkedHashSet<>();
+    long workingSetBytes = size.indexBytes();
+    for (int ordinal = 0; ordinal < writes.size(); ordinal++) {
+      String eventId = Requests.getEventId(writes.get(ordinal));
+      if (eventIds.add(eventId)) {
+        workingSetBytes += getEventBytes(eventId);
+        if (eventIds.size() > 1 && diskBudgetBytes != 0 && workingSetBytes >= memoryBudgetBytes) {
+          return createAbort(ordinal, createRejection(BUDGET_REASON));
+        }
+      }
+    }
+    List<EventModel> touched = eventIds.stream().map(events::get).filter(Objects::nonNull).toList();
+    ModelledSize previousSize = size;
+    List<Runnable> rollbackSteps = new ArrayList<>();
+    touched.forEach(event -> event.beginTransaction(rollbackSteps));
+    TransactionResult.Builder result = TransactionResult.newBuilder();
+    for (Request write : writes) {
+      int ordinal = result.getResultsCount();
+      Response response =
+          applyNormalizedWrite(index + ordinal * Booking.ORDINAL_UNIT, logTimeMillis, write);
+      if (!Responses.isOk(response)) {
+        touched.forEach(EventModel::endTransaction);
+        rollbackSteps.reversed().forEach(Runnable::run);
+        size = previousSize;
+        return createAbort(ordinal, response);
+      }
+      result.addResults(response);
+    }
+    touched.forEach(EventModel::endTransaction);
+    return createOk().setTransactionResult(result).build();
+  }
+
+  private static Response createAbort(int failedWrite, Response rejection) {
+    TransactionResult.Builder result = TransactionResult.newBuilder().setFailedWrite(failedWrite);
+    if (rejection.hasOrder()) {
+      result.setPurchasedOrder(rejection.getOrder());
+    }
+    return rejection.toBuilder().setTransactionResult(result).build();
   }
 
   private static long countValidSeats(List<Section> sections) {

@@ -129,7 +129,7 @@ final class LogReplay {
         && nextEntry.hasWrite()
         && !Requests.isScheduled(nextEntry.getWrite())
         && !writes.isKnownWrite(nextEntry.getWrite())
-        && isReplayed(Requests.getEventId(nextEntry.getWrite().getRequest()));
+        && isReplayed(nextEntry.getWrite().getRequest());
   }
 
   /** Applies the next entry, and passes the lifetime of each hold that it expires. */
@@ -181,6 +181,11 @@ final class LogReplay {
     return !isPartial || ownEventIds.contains(eventId);
   }
 
+  private boolean isReplayed(Request write) {
+    return !isPartial
+        || Requests.listWrites(write).stream().map(Requests::getEventId).allMatch(this::isReplayed);
+  }
+
   private void applyScheduledWrite(LogEntry entry) {
     WriteEntry write = entry.getWrite();
     String eventId = Requests.getEventId(write.getRequest());
@@ -202,11 +207,17 @@ final class LogReplay {
     }
     Request body = Requests.normalizeWrite(write.getRequest());
     String eventId = Requests.getEventId(body);
-    Operation sender = writes.addExecution(entry.getIndex(), write, body, isReplayed(eventId));
+    Operation sender = writes.addExecution(entry.getIndex(), write, body, isReplayed(body));
     if (isPartial && sender != null && body.hasCreateEvent() && Responses.isOk(write.getResult())) {
       ownEventIds.add(eventId);
     }
-    if (!isReplayed(eventId)) {
+    if (body.hasExecuteTransaction()) {
+      inferVersion(/* namesSeats= */ true);
+      if (!isReplayed(body) || (!hasAllEvents && isBudgetRejection(write))) {
+        applyOwnWrites(entry, body);
+        return;
+      }
+    } else if (!isReplayed(eventId)) {
       return;
     }
     if ((body.hasReleaseHold() || body.hasRefundOrder()) && Responses.isOk(write.getResult())) {
@@ -216,13 +227,11 @@ final class LogReplay {
     if (!hasAllEvents) {
       // The size of the events that are not replayed is unknown, so either verdict is valid.
       model.setDiskBudget(0);
-      model.setMemoryBudget(
-          write.getResult().getReason().equals(InventoryModel.BUDGET_REASON) ? 0 : Long.MAX_VALUE);
+      model.setMemoryBudget(isBudgetRejection(write) ? 0 : Long.MAX_VALUE);
     }
     Response expected;
     try {
-      long idIndex = entry.getIndex() - (entry.getIndex() <= lastMovedIndex ? idOffset : 0);
-      expected = model.applyNormalizedWrite(idIndex, entry.getLogTimeMs(), body);
+      expected = model.applyNormalizedWrite(getIdIndex(entry), entry.getLogTimeMs(), body);
     } catch (IllegalArgumentException e) {
       reportWrongResult(entry, "that request is invalid: " + e.getMessage());
       return;
@@ -230,21 +239,62 @@ final class LogReplay {
     if (!Responses.hasSameResult(expected, write.getResult())) {
       reportWrongResult(entry, "the model returns " + describeResult(expected));
     }
-    if (Responses.isOk(expected)) {
-      holdLifetimes.handleWrite(body, expected, sender);
-      switch (body.getOperationCase()) {
-        case CREATE_EVENT,
-            DELETE_EVENT,
-            UPDATE_EVENT,
-            OPEN_EVENT,
-            CLOSE_EVENT,
-            CANCEL_EVENT,
-            ADD_SECTIONS,
-            BLOCK_SEATS,
-            UNBLOCK_SEATS ->
-            pendingReads.handleLifecycleChange(eventId);
-        default -> pendingReads.handleChange(eventId, changedSeats);
+    if (Responses.isOk(expected) && body.hasExecuteTransaction()) {
+      for (int ordinal = 0; ordinal < Requests.listWrites(body).size(); ordinal++) {
+        Request part = Requests.listWrites(body).get(ordinal);
+        holdLifetimes.handleWrite(part, Responses.listResults(expected).get(ordinal), sender);
+        notifyReads(part);
       }
+    } else if (Responses.isOk(expected)) {
+      holdLifetimes.handleWrite(body, expected, sender);
+      notifyReads(body);
+    }
+  }
+
+  /** Applies the writes on replayed events of a transaction whose verdict the model cannot give. */
+  private void applyOwnWrites(LogEntry entry, Request transaction) {
+    model.setMemoryBudget(Long.MAX_VALUE);
+    model.setDiskBudget(0);
+    List<Request> parts = Requests.listWrites(transaction);
+    List<Response> results = Responses.listResults(entry.getWrite().getResult());
+    List<Request> applied = new ArrayList<>();
+    for (int ordinal = 0; ordinal < Math.min(parts.size(), results.size()); ordinal++) {
+      if (isReplayed(parts.get(ordinal))) {
+        long index = getIdIndex(entry) + ordinal * Booking.ORDINAL_UNIT;
+        Response expected =
+            model.applyNormalizedWrite(index, entry.getLogTimeMs(), parts.get(ordinal));
+        if (!Responses.hasSameResult(expected, results.get(ordinal))) {
+          reportWrongResult(
+              entry, "the model returns " + describeResult(expected) + " for write " + ordinal);
+        }
+        applied.add(parts.get(ordinal));
+      }
+    }
+    applied.forEach(this::notifyReads);
+  }
+
+  private long getIdIndex(LogEntry entry) {
+    return entry.getIndex() - (entry.getIndex() <= lastMovedIndex ? idOffset : 0);
+  }
+
+  private static boolean isBudgetRejection(WriteEntry write) {
+    return write.getResult().getReason().equals(InventoryModel.BUDGET_REASON);
+  }
+
+  private void notifyReads(Request body) {
+    String eventId = Requests.getEventId(body);
+    switch (body.getOperationCase()) {
+      case CREATE_EVENT,
+          DELETE_EVENT,
+          UPDATE_EVENT,
+          OPEN_EVENT,
+          CLOSE_EVENT,
+          CANCEL_EVENT,
+          ADD_SECTIONS,
+          BLOCK_SEATS,
+          UNBLOCK_SEATS ->
+          pendingReads.handleLifecycleChange(eventId);
+      default -> pendingReads.handleChange(eventId, changedSeats);
     }
   }
 
@@ -260,7 +310,7 @@ final class LogReplay {
     }
     for (int seat : soldSeats) {
       if (event.seats.hasSeat(seat) && event.seats.getState(seat) == SeatStates.SOLD) {
-        long saleIndex = event.seats.getBookingIndex(seat);
+        long saleIndex = event.seats.getBookingIndex(seat) % Booking.ORDINAL_UNIT;
         violations.report(
             Kind.DOUBLE_SALE,
             () ->

@@ -93,9 +93,13 @@ final class ModelReads {
     long index = seats.getBookingIndex(seat);
     switch (seats.getState(seat)) {
       case SeatStates.HELD ->
-          result.setState(SeatState.SEAT_STATE_HELD).setHoldId(HOLD_PREFIX + index);
+          result
+              .setState(SeatState.SEAT_STATE_HELD)
+              .setHoldId(Booking.formatId(HOLD_PREFIX, index));
       case SeatStates.SOLD ->
-          result.setState(SeatState.SEAT_STATE_SOLD).setOrderId(ORDER_PREFIX + index);
+          result
+              .setState(SeatState.SEAT_STATE_SOLD)
+              .setOrderId(Booking.formatId(ORDER_PREFIX, index));
       case SeatStates.BLOCKED -> result.setState(SeatState.SEAT_STATE_BLOCKED);
       default -> result.setState(SeatState.SEAT_STATE_FREE);
     }
@@ -196,9 +200,10 @@ final class ModelReads {
     List<Booking> items = new ArrayList<>();
     int seatCount = 0;
     for (Booking booking : bookings) {
-      if (booking.index() > afterIndex && (buyer.isEmpty() || booking.buyer().equals(buyer))) {
+      if (booking.isCreatedAfter(afterIndex)
+          && (buyer.isEmpty() || booking.buyer().equals(buyer))) {
         if (items.size() == resolveLimit(limit) || seatCount >= MAX_SEATS_PER_RESULT) {
-          return new Page(items, idPrefix + items.getLast().index());
+          return new Page(items, Booking.formatId(idPrefix, items.getLast().index()));
         }
         items.add(booking);
         seatCount += booking.seats().length;

@@ -87,7 +87,7 @@ final class ParallelCheck {
       // A resend, whose hold's expiry the model may have forgotten at this placement.
       isInconclusive = true;
     }
-    isInconclusive |= operation.readsAllEvents() && !isPartial;
+    isInconclusive |= (operation.readsAllEvents() && !isPartial) || operation.linksEvents();
     addStep(operation.eventHash(), operation);
   }
 
@@ -115,7 +115,7 @@ final class ParallelCheck {
       RoutedEntry routed = nextEntry;
       LogEntry entry = routed.entry;
       nextEntry = feed.hasNext() ? feed.next() : null;
-      isInconclusive = LogReplay.getPreviousIndex(entry) != boundIndex;
+      isInconclusive = LogReplay.getPreviousIndex(entry) != boundIndex || routed.linksEvents;
       boundIndex = entry.getIndex();
       entryCount++;
       routed.cause = cause;

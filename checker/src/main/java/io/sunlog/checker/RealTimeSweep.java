@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -152,26 +153,36 @@ final class RealTimeSweep {
   private void invokeWrite(Operation operation) {
     writeCount++;
     InvokedWrite write = writes.addInvocation(operation, bound);
-    checkRemainingTime(operation, write.response);
+    forEachResult(write, (request, result) -> checkRemainingTime(operation, request, result));
     boolean isDecided = Responses.isDecided(write.response);
     if (isDecided) {
       completions.add(new WriteCompletion(operation.completeNanos(), write));
     }
     boolean maySucceed =
         isDecided ? Responses.isOk(write.response) : !Responses.isInvalid(write.response);
-    if (operation.request().hasExtendHold()) {
-      extendedHoldIds.add(operation.request().getExtendHold().getHoldId());
+    for (Request request : Requests.listWrites(operation.request())) {
+      if (request.hasExtendHold()) {
+        extendedHoldIds.add(request.getExtendHold().getHoldId());
+      }
     }
     if (maySucceed && operation.request().hasCreateEvent()) {
       createdEventIds.add(operation.request().getCreateEvent().getEventId());
     }
   }
 
-  private void checkRemainingTime(Operation write, Response response) {
+  /** Visits the request and the result of {@code write}, or of each write of a transaction. */
+  private static void forEachResult(InvokedWrite write, BiConsumer<Request, Response> visitor) {
+    List<Request> requests = Requests.listWrites(write.operation.request());
+    List<Response> results = Responses.listResults(write.response);
+    for (int ordinal = 0; ordinal < Math.min(requests.size(), results.size()); ordinal++) {
+      visitor.accept(requests.get(ordinal), results.get(ordinal));
+    }
+  }
+
+  private void checkRemainingTime(Operation write, Request request, Response response) {
     if (response.getHoldResult().getExpiresInS() > 0
         && replay.getAppliedIndex() <= bound.index()
-        && replay.hasExpired(
-            Requests.getEventId(write.request()), response.getHoldResult().getHoldId())) {
+        && replay.hasExpired(Requests.getEventId(request), response.getHoldResult().getHoldId())) {
       reportRemainingTime(write, response, "had expired before the invocation");
     }
   }
@@ -229,14 +240,18 @@ final class RealTimeSweep {
     expiredLifetimes.clear();
   }
 
-  private void completeWrite(InvokedWrite write) {
-    HoldResult hold = write.response.getHoldResult();
-    Request request = write.operation.request();
+  private void checkInitialLifetime(Operation write, Request request, Response response) {
+    HoldResult hold = response.getHoldResult();
     if (request.hasCreateHold()
         && hold.getExpiresInS() > Requests.getTtlSeconds(request)
         && !extendedHoldIds.contains(hold.getHoldId())) {
-      reportRemainingTime(write.operation, write.response, "was never extended");
+      reportRemainingTime(write, response, "was never extended");
     }
+  }
+
+  private void completeWrite(InvokedWrite write) {
+    forEachResult(
+        write, (request, result) -> checkInitialLifetime(write.operation, request, result));
     long index = write.response.getIndex();
     while (write.executionIndex == 0 && replay.getAppliedIndex() < index && replay.hasNextEntry()) {
       replay.applyNextEntry(expiryListener);

@@ -38,6 +38,36 @@ final class Requests {
     };
   }
 
+  /** Returns the writes of a transaction, or else {@code write} alone. */
+  static List<Request> listWrites(Request write) {
+    return write.hasExecuteTransaction()
+        ? write.getExecuteTransaction().getWritesList()
+        : List.of(write);
+  }
+
+  static boolean isTransactional(Request write) {
+    return switch (write.getOperationCase()) {
+      case CREATE_HOLD,
+          PURCHASE_HOLD,
+          RELEASE_HOLD,
+          EXTEND_HOLD,
+          CREATE_ORDER,
+          REFUND_ORDER,
+          EXCHANGE_SEATS,
+          BLOCK_SEATS,
+          UNBLOCK_SEATS,
+          OPEN_EVENT,
+          CLOSE_EVENT ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@code request} can make the history of one event depend on another's. */
+  static boolean linksEvents(Request request) {
+    return request.hasExecuteTransaction();
+  }
+
   /** Returns the event that {@code request} names, or an empty string. */
   static String getEventId(Request request) {
     return switch (request.getOperationCase()) {
@@ -161,6 +191,14 @@ final class Requests {
                 exchange.getSeatsCount() > 0 || !exchange.hasAdjacent() || exchange.getAdjacent())
             .setOrderId(normalizeId(Booking.ORDER_PREFIX, exchange.getOrderId()));
       }
+      case EXECUTE_TRANSACTION ->
+          builder
+              .getExecuteTransactionBuilder()
+              .clearWrites()
+              .addAllWrites(
+                  listWrites(write).stream()
+                      .map(part -> isTransactional(part) ? normalizeWrite(part) : part)
+                      .toList());
       case ADD_SECTIONS ->
           builder
               .getAddSectionsBuilder()

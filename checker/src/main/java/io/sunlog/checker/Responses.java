@@ -5,6 +5,8 @@ import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.TransactionResult;
+import java.util.List;
 
 /** Construction and comparison of responses. */
 final class Responses {
@@ -25,6 +27,13 @@ final class Responses {
   /** Returns whether {@code response} was decided in the history: ok or rejected. */
   static boolean isDecided(Response response) {
     return isOk(response) || response.getOutcome() == Outcome.OUTCOME_REJECTED;
+  }
+
+  /** Returns the results of a transaction's writes, or else {@code response} alone. */
+  static List<Response> listResults(Response response) {
+    return response.hasTransactionResult()
+        ? response.getTransactionResult().getResultsList()
+        : List.of(response);
   }
 
   static boolean isInvalid(Response response) {
@@ -58,6 +67,11 @@ final class Responses {
       case ORDER_RESULT -> response.getOrderResult();
       case RELEASED_HOLD -> response.getReleasedHold();
       case REFUND_RESULT -> response.getRefundResult();
+      case TRANSACTION_RESULT -> {
+        TransactionResult.Builder result = response.getTransactionResult().toBuilder();
+        result.getResultsBuilderList().forEach(Response.Builder::clearIndex);
+        yield result.build();
+      }
       case RESULT_NOT_SET -> Response.getDefaultInstance();
       // Reflection is too slow for the frequent results above.
       default ->

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class RoutedEntry implements EventPartition.Step {
   final LogEntry entry;
   final int eventHash;
+  final boolean linksEvents;
 
   /** The first operation to complete with this index or a higher one, if any. */
   @Nullable Operation cause;
@@ -24,5 +25,6 @@ final class RoutedEntry implements EventPartition.Step {
             ? Requests.getEventId(entry.getWrite().getRequest())
             : entry.getExpiry().getEventId();
     eventHash = eventId.hashCode();
+    linksEvents = Requests.linksEvents(entry.getWrite().getRequest());
   }
 }

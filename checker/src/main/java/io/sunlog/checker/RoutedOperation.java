@@ -17,7 +17,8 @@ record RoutedOperation(
     long index,
     int eventHash,
     boolean hasRemainingTime,
-    boolean readsAllEvents)
+    boolean readsAllEvents,
+    boolean linksEvents)
     implements EventPartition.Step {
   static RoutedOperation createFrom(Operation operation) {
     Response response =
@@ -29,6 +30,7 @@ record RoutedOperation(
         Responses.isDecided(response) ? response.getIndex() : 0,
         Requests.getEventId(operation.request()).hashCode(),
         response.getHoldResult().getExpiresInS() > 0,
-        operation.request().hasListEvents());
+        operation.request().hasListEvents(),
+        Requests.linksEvents(operation.request()));
   }
 }

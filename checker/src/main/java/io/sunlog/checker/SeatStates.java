@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The state and the owner of each seat of one event in the model, and their counts. */
 final class SeatStates {
@@ -21,6 +23,9 @@ final class SeatStates {
 
   final SeatLayout layout;
   final Counts eventCounts = new Counts();
+
+  /** Set during a transaction. */
+  @Nullable List<Runnable> rollbackSteps;
 
   private final byte[] states;
   private final long[] bookingIndexes;
@@ -118,6 +123,11 @@ final class SeatStates {
   }
 
   void setState(int seat, byte state, long bookingIndex) {
+    if (rollbackSteps != null) {
+      byte previousState = states[seat];
+      long previousIndex = bookingIndexes[seat];
+      rollbackSteps.add(() -> setState(seat, previousState, previousIndex));
+    }
     int section = layout.getSectionIndex(seat);
     eventCounts.moveSeat(states[seat], state);
     sectionCounts[section].moveSeat(states[seat], state);

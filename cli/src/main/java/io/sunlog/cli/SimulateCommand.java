@@ -57,7 +57,8 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--profile",
       paramLabel = "NAME",
       description =
-          "The mix of faults: standard (default), rollbacks, stale-reads or scheduled-sales.")
+          "The mix of faults: standard (default), rollbacks, stale-reads, scheduled-sales or"
+              + " transactions.")
   private String profileName = "standard";
 
   @Option(
@@ -102,11 +103,13 @@ final class SimulateCommand implements Callable<Integer> {
       case "standard" -> FaultProfile.STANDARD;
       case "rollbacks" -> FaultProfile.ROLLBACKS;
       case "stale-reads" -> FaultProfile.STALE_READS;
+      case "transactions" -> FaultProfile.TRANSACTIONS;
       case "scheduled-sales" -> FaultProfile.SCHEDULED_SALES;
       default ->
           throw new ParameterException(
               spec.commandLine(),
-              "--profile must be standard, rollbacks, stale-reads or scheduled-sales, but is "
+              "--profile must be standard, rollbacks, stale-reads, scheduled-sales or transactions,"
+                  + " but is "
                   + profileName);
     };
   }

@@ -5,6 +5,7 @@ import io.sunlog.cli.inventory.EventCommand;
 import io.sunlog.cli.inventory.HoldCommand;
 import io.sunlog.cli.inventory.OrderCommand;
 import io.sunlog.cli.inventory.SeatCommand;
+import io.sunlog.cli.inventory.TransactionCommand;
 import io.sunlog.cli.logging.NonBlockingOutput;
 import io.sunlog.cli.operations.BackupCommand;
 import io.sunlog.cli.operations.ControllerCommand;
@@ -135,6 +136,7 @@ public final class SunlogCommand {
             EventCommand.class,
             SeatCommand.class,
             HoldCommand.class,
+            TransactionCommand.class,
             OrderCommand.class);
     List<Class<?>> named = subcommands.stream().filter(type -> hasName(type, name)).toList();
     return named.isEmpty() ? subcommands : named;

@@ -19,6 +19,7 @@ import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ExchangeResult;
 import io.sunlog.api.v1.ExchangeSeatsRequest;
+import io.sunlog.api.v1.ExecuteTransactionRequest;
 import io.sunlog.api.v1.ExtendHoldRequest;
 import io.sunlog.api.v1.GetEventRequest;
 import io.sunlog.api.v1.GetHoldRequest;
@@ -49,6 +50,7 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.Duration;
@@ -235,6 +237,16 @@ public final class AsyncInventory {
   /** Replaces seats of an order in one step. The order keeps its id. */
   public CompletableFuture<Result<ExchangeResult>> exchangeSeats(ExchangeSeatsRequest request) {
     return execute(Request.newBuilder().setExchangeSeats(request), Response::getExchangeResult);
+  }
+
+  /**
+   * Executes up to 100 writes on any events, all or none. The response of a rejection has the
+   * {@code failed_write} in its transaction result.
+   */
+  public CompletableFuture<Result<TransactionResult>> executeTransaction(List<Request> writes) {
+    var request = ExecuteTransactionRequest.newBuilder().addAllWrites(writes);
+    return execute(
+        Request.newBuilder().setExecuteTransaction(request), Response::getTransactionResult);
   }
 
   /** Appends an opaque record to the history. */

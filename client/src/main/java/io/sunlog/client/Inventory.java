@@ -29,9 +29,11 @@ import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.RefundResult;
 import io.sunlog.api.v1.ReleaseHoldRequest;
 import io.sunlog.api.v1.ReleasedHold;
+import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.Duration;
@@ -159,6 +161,11 @@ public final class Inventory {
   /** Replaces seats of an order in one step. The order keeps its id. */
   public Result<ExchangeResult> exchangeSeats(ExchangeSeatsRequest request) {
     return client.waitForResult(() -> operations.exchangeSeats(request));
+  }
+
+  /** Executes writes, all or none; see {@link AsyncInventory#executeTransaction}. */
+  public Result<TransactionResult> executeTransaction(List<Request> writes) {
+    return client.waitForResult(() -> operations.executeTransaction(writes));
   }
 
   /** Appends an opaque record to the history. */

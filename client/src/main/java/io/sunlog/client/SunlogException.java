@@ -31,6 +31,9 @@ public final class SunlogException extends RuntimeException {
         response.hasOrder()
             ? "the hold has become order " + response.getOrder().getOrderId()
             : response.getMessage();
+    if (response.getTransactionResult().hasFailedWrite()) {
+      message = "failed_write is " + response.getTransactionResult().getFailedWrite();
+    }
     return outcome + ": " + response.getReason() + (message.isEmpty() ? "" : ": " + message);
   }
 }

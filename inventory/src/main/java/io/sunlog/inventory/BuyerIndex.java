@@ -26,7 +26,9 @@ final class BuyerIndex {
     }
 
     boolean isAbove(int slot, int hash, long id) {
-      return hashes[slot] != hash ? hashes[slot] > hash : ids[slot] > id;
+      return hashes[slot] != hash
+          ? hashes[slot] > hash
+          : ReservationId.compareIds(ids[slot], id) > 0;
     }
 
     int findSlotAbove(int hash, long id) {

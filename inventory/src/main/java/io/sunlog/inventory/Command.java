@@ -1,17 +1,29 @@
 package io.sunlog.inventory;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write to the inventory. Constructors throw {@link IllegalArgumentException} for a value outside
- * the {@link Limits}. The id of a hold or order is the log index that created it.
+ * the {@link Limits}. Holds and orders are named by a {@link ReservationId}.
  */
 public sealed interface Command {
+  /** Returns the distinct ids of the events that this command names. */
+  default List<String> listEventIds() {
+    return List.of();
+  }
+
   /** A command on one event. */
   sealed interface EventCommand extends Command {
     String eventId();
+
+    @Override
+    default List<String> listEventIds() {
+      return List.of(eventId());
+    }
   }
 
   /** A command that takes seats. */
@@ -239,6 +251,47 @@ public sealed interface Command {
   record ExpireHolds(String eventId, long[] holdIds) implements EventCommand {
     public ExpireHolds {
       Limits.checkEventId(eventId);
+    }
+  }
+
+  /** Executes {@code writes} in order, all or none. */
+  record Transaction(List<EventCommand> writes) implements Command {
+    public Transaction {
+      Limits.checkRange("the number of writes", writes.size(), 1, Limits.MAX_TRANSACTION_WRITES);
+      writes.forEach(Transaction::checkWrite);
+    }
+
+    @Override
+    public List<String> listEventIds() {
+      Set<String> eventIds = LinkedHashSet.newLinkedHashSet(writes.size());
+      for (EventCommand write : writes) {
+        eventIds.add(write.eventId());
+      }
+      return List.copyOf(eventIds);
+    }
+
+    /** Throws {@link IllegalArgumentException} unless a transaction can contain {@code write}. */
+    public static EventCommand checkWrite(Command write) {
+      if (write instanceof SetBlocked set && set.seats() instanceof SeatSet.Interval interval) {
+        Limits.checkRange(
+            "count in a transaction", interval.count(), 1, Limits.MAX_SEATS_PER_WRITE);
+      }
+      if (!isAllowed(write)) {
+        throw new IllegalArgumentException(
+            "a transaction contains " + write.getClass().getSimpleName());
+      }
+      return (EventCommand) write;
+    }
+
+    /** The effects of these writes can be undone, and their cost is bounded. */
+    public static boolean isAllowed(Command write) {
+      return write instanceof SeatRequest
+          || write instanceof PurchaseHold
+          || write instanceof ReleaseHold
+          || write instanceof ExtendHold
+          || write instanceof RefundOrder
+          || write instanceof SetBlocked
+          || write instanceof SetOnSale;
     }
   }
 

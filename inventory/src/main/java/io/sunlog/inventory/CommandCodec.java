@@ -22,10 +22,12 @@ import io.sunlog.inventory.Command.UpdateEvent;
 import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.inventory.SeatSelection.Named;
 import io.sunlog.inventory.SeatSet.Interval;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The binary form of a {@link Command}: version, type, the event id (empty for a record), then the
+ * The binary form of a {@link Command}: version, type, the event id (empty without one), then the
  * other fields in declaration order. A command that inventory version 1 can express keeps that
  * version's type and bytes, because a session compares the bytes of a resend.
  */
@@ -59,6 +61,7 @@ public final class CommandCodec {
   private static final int CREATE_SCHEDULED_EVENT = 23;
   private static final int UPDATE_EVENT = 24;
   private static final int SET_ON_SALE_AS_SCHEDULED = 25;
+  private static final int TRANSACTION = 26;
 
   /** A longer command names many seats. */
   private static final int MAX_SMALL_COMMAND_BYTES = 512;
@@ -131,6 +134,7 @@ public final class CommandCodec {
                   .writeText(set.note());
           case CancelEvent cancel -> startCommand(CANCEL_EVENT, cancel);
           case ExpireHolds expire -> startCommand(EXPIRE_HOLDS, expire).writeIds(expire.holdIds());
+          case Command.Transaction transaction -> writeTransaction(transaction);
           case AppendRecord append ->
               ByteWriter.startMessage(APPEND_RECORD).writeText("").writeBytes(append.data());
         };
@@ -173,6 +177,7 @@ public final class CommandCodec {
               new ExtendHold(eventId, reader.readText(), reader.readNumber(), reader.readInt());
           case REFUND_ORDER -> new RefundOrder(eventId, reader.readText(), reader.readNumber());
           case EXPIRE_HOLDS -> new ExpireHolds(eventId, reader.readIds());
+          case TRANSACTION -> readTransaction(eventId, reader);
           case APPEND_RECORD -> new AppendRecord(reader.readBytes());
           case CREATE_MAPPED_EVENT ->
               new CreateEvent(
@@ -220,9 +225,69 @@ public final class CommandCodec {
     }
   }
 
+  /** Returns the encoded writes of a transaction, and none for any other or a malformed command. */
+  static List<byte[]> listWrites(byte[] command) {
+    ByteReader reader = new ByteReader();
+    try {
+      return reader.startMessage(command) == TRANSACTION
+          ? readWrites(reader.readText(), reader)
+          : List.of();
+    } catch (IllegalArgumentException malformed) {
+      return List.of();
+    }
+  }
+
+  /**
+   * Returns the distinct ids of the events that {@code command} names, without decoding the rest.
+   */
+  public static List<String> listEventIds(byte[] command) {
+    List<byte[]> writes = listWrites(command);
+    if (writes.isEmpty()) {
+      String eventId = readEventId(command);
+      return eventId.isEmpty() ? List.of() : List.of(eventId);
+    }
+    return writes.stream().map(CommandCodec::readEventId).distinct().toList();
+  }
+
+  /** Returns the event id in the header of a command or query, which is empty without one. */
+  static String readEventId(byte[] message) {
+    ByteReader reader = new ByteReader();
+    try {
+      reader.startMessage(message);
+      return reader.readText();
+    } catch (IllegalArgumentException malformed) {
+      return "";
+    }
+  }
+
   /** Returns the inventory version that introduced {@code type}. */
   static int getTypeVersion(int type) {
     return type < CREATE_MAPPED_EVENT ? 1 : type < CREATE_SCHEDULED_EVENT ? 2 : 3;
+  }
+
+  private static ByteWriter writeTransaction(Command.Transaction transaction) {
+    ByteWriter writer = ByteWriter.startMessage(TRANSACTION).writeText("");
+    return writer.writeList(transaction.writes(), write -> writer.writeBytes(encodeCommand(write)));
+  }
+
+  private static Command readTransaction(String eventId, ByteReader reader) {
+    List<EventCommand> writes = new ArrayList<>();
+    for (byte[] write : readWrites(eventId, reader)) {
+      // Checked before the recursion, whose depth would otherwise be unbounded.
+      if (new ByteReader().startMessage(write) == TRANSACTION) {
+        throw new IllegalArgumentException("a transaction contains a transaction");
+      }
+      writes.add(Command.Transaction.checkWrite(decodeCommand(write)));
+    }
+    return new Command.Transaction(writes);
+  }
+
+  private static List<byte[]> readWrites(String eventId, ByteReader reader) {
+    // An event id would give the transaction the scope of that event alone.
+    Limits.checkText("a transaction's event_id", eventId, 0, 0);
+    List<byte[]> writes = reader.readList(reader::readBytes);
+    Limits.checkRange("the number of writes", writes.size(), 1, Limits.MAX_TRANSACTION_WRITES);
+    return writes;
   }
 
   private static ByteWriter writeCreation(CreateEvent create) {

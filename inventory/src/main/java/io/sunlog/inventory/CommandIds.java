@@ -38,6 +38,8 @@ final class CommandIds {
           Command.DeleteEvent _,
           Command.CreateHold _,
           Command.CreateOrder _,
+          // Only releases without transactions wrote entries that are renumbered.
+          Command.Transaction _,
           Command.AppendRecord _ ->
           command;
     };

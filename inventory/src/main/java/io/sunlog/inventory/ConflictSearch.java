@@ -198,7 +198,7 @@ final class ConflictSearch {
   }
 
   private void searchReservation(GetReservation query, long appliedIndex) {
-    if (query.id() > appliedIndex) {
+    if (ReservationId.getIndex(query.id()) > appliedIndex) {
       searchAll(command -> isCreating(command, query.kind()));
     } else {
       long owner = query.kind() == ReservationKind.HOLD ? query.id() : -query.id();

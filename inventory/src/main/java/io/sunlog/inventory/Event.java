@@ -58,6 +58,9 @@ final class Event {
 
   private EventSettings settingsPart;
 
+  /** Set while a transaction changes this event. */
+  private @Nullable UndoLog undoLog;
+
   Event(EventSettings definition, SeatLayout layout, ExpirySchedule schedule) {
     id = definition.eventId();
     maxSeatsPerBuyer = definition.maxSeatsPerBuyer();
@@ -68,6 +71,14 @@ final class Event {
     cancelled = definition.cancelled();
     times = definition.times();
     settingsPart = createSettingsPart();
+  }
+
+  /** Adds the inverse of each later change to {@code log}, unless that is null. */
+  void setUndoLog(@Nullable UndoLog log) {
+    undoLog = log;
+    holds.setUndoLog(log);
+    orders.setUndoLog(log);
+    seats.setUndoLog(log);
   }
 
   void markUsed() {
@@ -184,6 +195,15 @@ final class Event {
   Result setOnSale(boolean newOnSale) {
     if (cancelled && newOnSale) {
       return new Rejected(Rejection.EVENT_CANCELLED);
+    }
+    if (undoLog != null) {
+      EventSettings previous = settingsPart;
+      undoLog.addStep(
+          () -> {
+            onSale = previous.onSale();
+            times = previous.times();
+            settingsPart = previous;
+          });
     }
     onSale = newOnSale;
     times = new SaleTimes(SaleTimes.NO_TIME, times.closesAtMillis(), times.region());
@@ -326,7 +346,7 @@ final class Event {
     }
     // The seats pass straight to the order: freeing them would reset the search bounds.
     holds.removeReservation(hold);
-    schedule.removeHold(hold);
+    cancelExpiry(hold);
     return addOrder(
         index,
         hold.buyer(),
@@ -357,8 +377,8 @@ final class Event {
     Reservation extended =
         new Reservation(hold.id(), hold.buyer(), hold.seats(), deadlineMillis, "");
     holds.replaceReservation(extended);
-    schedule.removeHold(hold);
-    schedule.addHold(getId(), extended);
+    cancelExpiry(hold);
+    scheduleExpiry(extended);
     return new Held(hold.id(), hold.seats(), extended.getRemainingSeconds(timeMillis));
   }
 
@@ -468,7 +488,7 @@ final class Event {
     Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
     holds.addReservation(hold);
     seats.setOwner(selected, index);
-    schedule.addHold(getId(), hold);
+    scheduleExpiry(hold);
     return new Held(index, selected, command.ttlSeconds());
   }
 
@@ -486,9 +506,23 @@ final class Event {
         expiredHolds.containsId(holdId) ? Rejection.HOLD_EXPIRED : Rejection.HOLD_NOT_FOUND);
   }
 
+  private void scheduleExpiry(Reservation hold) {
+    schedule.addHold(id, hold);
+    if (undoLog != null) {
+      undoLog.addStep(() -> cancelExpiry(hold));
+    }
+  }
+
+  private void cancelExpiry(Reservation hold) {
+    schedule.removeHold(hold);
+    if (undoLog != null) {
+      undoLog.addStep(() -> scheduleExpiry(hold));
+    }
+  }
+
   private void freeHold(Reservation hold) {
     holds.removeReservation(hold);
-    schedule.removeHold(hold);
+    cancelExpiry(hold);
     seats.setOwner(hold.seats(), 0);
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The inventory's pager. A unit is an event, and its name is the event's id. */
-record EventPager(EventStore store) implements Pager {
+record EventPager(EventStore store, Inventory inventory) implements Pager {
   @Override
   public void setResidentLimit(long limitBytes) {
     store.setResidentLimit(limitBytes);
@@ -35,28 +35,18 @@ record EventPager(EventStore store) implements Pager {
     return store.isScopeResident(scope) || scope == Inventory.NO_EVENT_SCOPE;
   }
 
-  /** A command on several events must list them all here. */
   @Override
   public List<String> findCommandLoads(byte[] command) {
-    return findLoads(command);
+    return selectLoads(inventory.listNeededEvents(command));
   }
 
   @Override
   public List<String> findQueryLoads(byte[] query) {
-    return findLoads(query);
+    return selectLoads(List.of(CommandCodec.readEventId(query)));
   }
 
-  /** Reads only the event id, which follows the header of every command and query. */
-  private List<String> findLoads(byte[] message) {
-    ByteReader reader = new ByteReader();
-    String eventId;
-    try {
-      reader.startMessage(message);
-      eventId = reader.readText();
-    } catch (IllegalArgumentException malformed) {
-      return List.of();
-    }
-    return store.needsLoad(eventId) ? List.of(eventId) : List.of();
+  private List<String> selectLoads(List<String> eventIds) {
+    return eventIds.stream().filter(store::needsLoad).toList();
   }
 
   @Override

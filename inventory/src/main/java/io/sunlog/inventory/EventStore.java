@@ -241,6 +241,20 @@ final class EventStore {
     return findSource(eventId) != null;
   }
 
+  /** Returns the modelled size of the event without loading it, or 0 if none exists. */
+  synchronized long findModelledBytes(String eventId) {
+    Source source = findSource(eventId);
+    if (source == null) {
+      Event event = residentEvents.findEvent(eventId);
+      return event == null ? 0 : event.getModelledBytes();
+    }
+    EventEntry entry =
+        source.location() == null
+            ? Objects.requireNonNull(source.image()).getEntry()
+            : source.location().entry();
+    return entry.summary().modelledBytes();
+  }
+
   boolean needsSnapshot() {
     return snapshotNeeded;
   }

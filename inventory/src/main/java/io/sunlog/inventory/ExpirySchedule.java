@@ -33,14 +33,14 @@ final class ExpirySchedule {
     @Override
     public int compareTo(Deadline other) {
       int order = Long.compare(millis, other.millis);
-      return order != 0 ? order : Long.compare(holdId, other.holdId);
+      return order != 0 ? order : ReservationId.compareIds(holdId, other.holdId);
     }
   }
 
   private final NavigableMap<Deadline, String> eventIds = new TreeMap<>();
 
-  // The recent holds, by ascending id. A removed hold has no event id.
-  private final long[] recentIds = new long[RECENT_CAPACITY];
+  // The recent holds, by the ascending sort keys of their ids. A removed hold has no event id.
+  private final long[] recentKeys = new long[RECENT_CAPACITY];
   private final long[] recentDeadlines = new long[RECENT_CAPACITY];
   private final char[] recentSeatCounts = new char[RECENT_CAPACITY];
   private final @Nullable String[] recentEventIds = new String[RECENT_CAPACITY];
@@ -50,14 +50,15 @@ final class ExpirySchedule {
   private long minRecentDeadline = Long.MAX_VALUE;
 
   void addHold(String eventId, Reservation hold) {
-    if (recentCount > 0 && hold.id() <= recentIds[recentCount - 1]) {
+    long key = ReservationId.getSortKey(hold.id());
+    if (recentCount > 0 && key <= recentKeys[recentCount - 1]) {
       eventIds.put(new Deadline(hold.deadlineMillis(), hold.id(), hold.seats().length), eventId);
       return;
     }
     if (recentCount == RECENT_CAPACITY) {
       moveOldestToMap(MOVE_COUNT);
     }
-    recentIds[recentCount] = hold.id();
+    recentKeys[recentCount] = key;
     recentDeadlines[recentCount] = hold.deadlineMillis();
     recentSeatCounts[recentCount] = (char) hold.seats().length;
     recentEventIds[recentCount++] = eventId;
@@ -65,7 +66,7 @@ final class ExpirySchedule {
   }
 
   void removeHold(Reservation hold) {
-    int slot = Arrays.binarySearch(recentIds, 0, recentCount, hold.id());
+    int slot = Arrays.binarySearch(recentKeys, 0, recentCount, ReservationId.getSortKey(hold.id()));
     if (slot >= 0 && recentEventIds[slot] != null) {
       recentEventIds[slot] = null;
     } else {
@@ -77,12 +78,12 @@ final class ExpirySchedule {
     for (int slot = 0; slot < count; slot++) {
       String eventId = recentEventIds[slot];
       if (eventId != null) {
-        eventIds.put(
-            new Deadline(recentDeadlines[slot], recentIds[slot], recentSeatCounts[slot]), eventId);
+        long holdId = ReservationId.getIdOfSortKey(recentKeys[slot]);
+        eventIds.put(new Deadline(recentDeadlines[slot], holdId, recentSeatCounts[slot]), eventId);
       }
     }
     recentCount -= count;
-    System.arraycopy(recentIds, count, recentIds, 0, recentCount);
+    System.arraycopy(recentKeys, count, recentKeys, 0, recentCount);
     System.arraycopy(recentDeadlines, count, recentDeadlines, 0, recentCount);
     System.arraycopy(recentSeatCounts, count, recentSeatCounts, 0, recentCount);
     System.arraycopy(recentEventIds, count, recentEventIds, 0, recentCount);

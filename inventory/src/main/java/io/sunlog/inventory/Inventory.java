@@ -15,6 +15,7 @@ import io.sunlog.inventory.Command.SeatRequest;
 import io.sunlog.inventory.Command.SetBlocked;
 import io.sunlog.inventory.Command.SetOnSale;
 import io.sunlog.inventory.Command.SetOnSaleAsScheduled;
+import io.sunlog.inventory.Command.Transaction;
 import io.sunlog.inventory.Command.UpdateEvent;
 import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.inventory.Query.ListEvents;
@@ -29,7 +30,9 @@ import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.Timetable;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
@@ -83,6 +86,7 @@ public final class Inventory implements StateMachine {
         ResultCodec.encodeResult(
             switch (decoded) {
               case AppendRecord _ -> new Done();
+              case Transaction transaction -> applyTransaction(index, logTimeMillis, transaction);
               case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
             });
     events.evictEvents();
@@ -92,14 +96,28 @@ public final class Inventory implements StateMachine {
   /** A repeated hold or extension reports the hold's remaining time, which is 0 if it is gone. */
   @Override
   public byte[] refreshResult(long logTimeMillis, byte[] command, byte[] firstResult) {
-    if (!(ResultCodec.decodeResult(firstResult) instanceof Result.Held held)) {
-      return firstResult;
-    }
-    Event event = events.findEvent(((EventCommand) CommandCodec.decodeCommand(command)).eventId());
+    return switch (ResultCodec.decodeResult(firstResult)) {
+      case Result.Held held -> ResultCodec.encodeResult(refreshHold(logTimeMillis, command, held));
+      case Result.Committed(List<Result> results) -> {
+        List<byte[]> writes = CommandCodec.listWrites(command);
+        List<Result> refreshed = new ArrayList<>(results);
+        for (int ordinal = 0; ordinal < results.size(); ordinal++) {
+          if (results.get(ordinal) instanceof Result.Held held) {
+            refreshed.set(ordinal, refreshHold(logTimeMillis, writes.get(ordinal), held));
+          }
+        }
+        yield ResultCodec.encodeResult(new Result.Committed(refreshed));
+      }
+      default -> firstResult;
+    };
+  }
+
+  private Result refreshHold(long logTimeMillis, byte[] command, Result.Held held) {
+    Event event = events.findEvent(CommandCodec.readEventId(command));
     Reservation hold =
         event == null ? null : event.getTable(ReservationKind.HOLD).findReservation(held.holdId());
     int remainingSeconds = hold == null ? 0 : hold.getRemainingSeconds(logTimeMillis);
-    return ResultCodec.encodeResult(new Result.Held(held.holdId(), held.seats(), remainingSeconds));
+    return new Result.Held(held.holdId(), held.seats(), remainingSeconds);
   }
 
   @Override
@@ -145,7 +163,7 @@ public final class Inventory implements StateMachine {
 
   @Override
   public Optional<Pager> getPager() {
-    return Optional.of(new EventPager(events));
+    return Optional.of(new EventPager(events, this));
   }
 
   @Override
@@ -182,12 +200,34 @@ public final class Inventory implements StateMachine {
   @Override
   public long getCommandScope(byte[] command) {
     long scope = computeScope(command);
-    return scope == GLOBAL_SCOPE ? NO_EVENT_SCOPE : scope;
+    return scope == GLOBAL_SCOPE && splitCommand(command).isEmpty() ? NO_EVENT_SCOPE : scope;
+  }
+
+  /** The parts of a transaction are its writes. It is malformed if one has no event. */
+  @Override
+  public List<byte[]> splitCommand(byte[] command) {
+    List<byte[]> writes = CommandCodec.listWrites(command);
+    for (byte[] write : writes) {
+      if (computeScope(write) == GLOBAL_SCOPE) {
+        return List.of();
+      }
+    }
+    return writes;
   }
 
   @Override
   public long estimateCommandNanos(byte[] command) {
-    return CommandCodec.isSmallSaleCommand(command) ? SALE_COMMAND_NANOS : 0;
+    if (CommandCodec.isSmallSaleCommand(command)) {
+      return SALE_COMMAND_NANOS;
+    }
+    List<byte[]> writes = CommandCodec.listWrites(command);
+    for (byte[] write : writes) {
+      if (!CommandCodec.isSmallSaleCommand(write)) {
+        return 0;
+      }
+    }
+    // Each write may have to be undone.
+    return 2 * SALE_COMMAND_NANOS * writes.size();
   }
 
   @Override
@@ -242,6 +282,58 @@ public final class Inventory implements StateMachine {
     return appliedIndex;
   }
 
+  /** Returns the events that {@code command} would use now. Other threads get an estimate. */
+  List<String> listNeededEvents(byte[] command) {
+    List<String> eventIds = CommandCodec.listEventIds(command);
+    return eventIds.subList(0, countFittingEvents(eventIds));
+  }
+
+  /** Returns how many of {@code eventIds} may be in memory together. The first always may. */
+  private int countFittingEvents(List<String> eventIds) {
+    long availableBytes = memoryBudgetBytes - totals.getIndexBytes();
+    if (eventIds.size() < 2 || diskBudgetBytes == 0 || totals.getModelledBytes() < availableBytes) {
+      return eventIds.size();
+    }
+    for (int count = 0; count < eventIds.size(); count++) {
+      availableBytes -= events.findModelledBytes(eventIds.get(count));
+      if (availableBytes <= 0 && count > 0) {
+        return count;
+      }
+    }
+    return eventIds.size();
+  }
+
+  private Result applyTransaction(long index, long timeMillis, Transaction transaction) {
+    List<EventCommand> writes = transaction.writes();
+    List<String> eventIds = transaction.listEventIds();
+    int fittingCount = countFittingEvents(eventIds);
+    if (fittingCount < eventIds.size()) {
+      return new Result.Aborted(
+          writes.stream().map(EventCommand::eventId).toList().indexOf(eventIds.get(fittingCount)),
+          new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED));
+    }
+    List<Event> changed =
+        eventIds.stream().map(events::findEvent).filter(Objects::nonNull).toList();
+    UndoLog undoLog = new UndoLog();
+    changed.forEach(event -> event.setUndoLog(undoLog));
+    List<Result> results = new ArrayList<>(writes.size());
+    for (EventCommand write : writes) {
+      results.add(applyToEvent(ReservationId.createId(index, results.size()), timeMillis, write));
+      if (results.getLast().isRejection()) {
+        break;
+      }
+    }
+    changed.forEach(event -> event.setUndoLog(null));
+    if (!results.getLast().isRejection()) {
+      return new Result.Committed(results);
+    }
+    changed.forEach(event -> totals.addEvent(new EventEntry.Summary(event), -1));
+    undoLog.undoSteps();
+    changed.forEach(event -> totals.addEvent(new EventEntry.Summary(event), 1));
+    return new Result.Aborted(results.size() - 1, results.getLast());
+  }
+
+  /** {@code index} is the id of the hold or order that {@code command} may create. */
   private Result applyToEvent(long index, long timeMillis, EventCommand command) {
     Event event = events.findEvent(command.eventId());
     if (event == null) {

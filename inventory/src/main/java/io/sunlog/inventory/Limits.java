@@ -22,6 +22,7 @@ public final class Limits {
   public static final int MAX_SECTION_NAME_BYTES = 64;
   public static final int MAX_SEATS_PER_BUYER = 10_000;
   public static final int MAX_SEATS_PER_WRITE = 1000;
+  public static final int MAX_TRANSACTION_WRITES = 100;
   public static final int MAX_TEXT_BYTES = 256;
   public static final int MAX_TTL_SECONDS = 86_400;
   public static final int MAX_RECORD_BYTES = 65_536;

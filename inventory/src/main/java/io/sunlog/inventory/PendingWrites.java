@@ -5,6 +5,7 @@ import io.sunlog.inventory.Query.EventQuery;
 import io.sunlog.statemachine.PendingCommands;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The pending commands of an {@link Inventory}, numbered consecutively in a ring buffer and indexed
  * by event. The next conflict test updates the index, which moves that work from the one thread
  * that applies commands to those that answer queries. A command that is removed before an older one
- * keeps its slot until that one is removed.
+ * keeps its slot until that one is removed. The writes of a transaction have one slot each, with
+ * the same id.
  */
 final class PendingWrites implements PendingCommands {
   /** The most additions, and the most removals, that one call has to index. */
@@ -39,14 +41,29 @@ final class PendingWrites implements PendingCommands {
   /** The highest number that was removed before an older one. */
   private long lastGapNumber = -1;
 
+  /** The commands from {@link #firstNumber} on that have the id of their predecessor. */
+  private int repeatedIdCount;
+
   PendingWrites(Inventory inventory) {
     this.inventory = inventory;
   }
 
   @Override
   public void addCommand(long id, byte[] command) {
+    List<byte[]> parts = CommandCodec.listWrites(command);
+    if (parts.isEmpty()) {
+      addWrite(id, command);
+    } else {
+      parts.forEach(part -> addWrite(id, part));
+    }
+  }
+
+  private void addWrite(long id, byte[] command) {
     if (endNumber - firstIndexedNumber == ids.length) {
       doubleCapacity();
+    }
+    if (endNumber > firstNumber && getId(endNumber - 1) == id) {
+      repeatedIdCount++;
     }
     ids[getSlot(endNumber)] = id;
     commands[getSlot(endNumber)] = command;
@@ -57,17 +74,21 @@ final class PendingWrites implements PendingCommands {
 
   @Override
   public void removeCommand(long id) {
-    long number = findLastNumberThrough(id);
-    if (number < firstNumber || getId(number) != id) {
-      return;
-    }
-    commands[getSlot(number)] = null;
-    if (number > firstNumber) {
-      removeFromIndex(number);
-      lastGapNumber = Math.max(lastGapNumber, number);
+    for (long number = findLastNumberThrough(id);
+        number >= firstNumber && getId(number) == id;
+        number--) {
+      commands[getSlot(number)] = null;
+      if (id != getId(firstNumber)) {
+        removeFromIndex(number);
+        lastGapNumber = Math.max(lastGapNumber, number);
+      }
     }
     while (firstNumber < endNumber && commands[getSlot(firstNumber)] == null) {
-      firstNumber++;
+      if (++firstNumber < endNumber
+          && repeatedIdCount > 0
+          && getId(firstNumber) == getId(firstNumber - 1)) {
+        repeatedIdCount--;
+      }
     }
     if (firstNumber - firstIndexedNumber >= MAX_DEFERRED_COUNT) {
       updateIndex();
@@ -127,8 +148,9 @@ final class PendingWrites implements PendingCommands {
     if (firstNumber == endNumber || id < getId(firstNumber)) {
       return firstNumber - 1;
     }
-    // Ids ascend, so this is an upper bound, which is exact if they are consecutive.
-    long high = firstNumber + Math.min(id - getId(firstNumber), endNumber - 1 - firstNumber);
+    // Ids never decrease, so this is an upper bound, which is exact if they are consecutive.
+    long distance = Math.min(id - getId(firstNumber), endNumber - firstNumber) + repeatedIdCount;
+    long high = Math.min(firstNumber + distance, endNumber - 1);
     long low = getId(high) <= id ? high : firstNumber;
     while (low < high) {
       long middle = (low + high + 1) >>> 1;

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Byte records sorted by id, packed into copy-on-write pages. New records have the highest id, so
- * they append to the last page.
+ * Byte records sorted by {@link ReservationId}, packed into copy-on-write pages. New records have
+ * the highest id, so they append to the last page.
  */
 final class RecordTable {
   /** Receives a record's id, and a reader at its first byte. */
@@ -36,7 +36,7 @@ final class RecordTable {
 
   /** Adds a record whose {@code id} is higher than every other. */
   void appendRecord(long id, byte[] record) {
-    if (id <= getLastId()) {
+    if (ReservationId.compareIds(id, lastId) <= 0) {
       throw new IllegalStateException("id " + id + " is not above " + getLastId());
     }
     if (pages.isEmpty() || !pages.getLast().canAppend(id)) {
@@ -44,6 +44,14 @@ final class RecordTable {
     }
     getWritablePage(pages.size() - 1).appendRecord(id, record);
     lastId = id;
+    recordCount++;
+  }
+
+  /** Adds a record whose {@code id} has been removed. */
+  void reinsertRecord(long id, byte[] record) {
+    int pageIndex = Math.max(0, findPageIndex(id));
+    RecordPage page = pages.isEmpty() ? new RecordPage(pageKind, id) : pages.remove(pageIndex);
+    pages.addAll(pageIndex, page.insertRecord(id, record));
     recordCount++;
   }
 
@@ -128,7 +136,10 @@ final class RecordTable {
   /** Appends a page that {@link #capturePages} captured. */
   void restorePage(DataInputStream input) throws IOException {
     RecordPage page = RecordPage.readPage(pageKind, input);
-    Limits.checkRange("a page's first id", page.getBaseId(), getLastId() + 1, Long.MAX_VALUE);
+    if (ReservationId.compareIds(page.getBaseId(), lastId) <= 0) {
+      throw new IllegalArgumentException(
+          "a page's first id " + page.getBaseId() + " is not above " + lastId);
+    }
     pages.add(page);
     lastId = page.getId(page.getCount() - 1);
     recordCount += page.getCount();
@@ -164,7 +175,7 @@ final class RecordTable {
     // Most lookups are for a recent record.
     for (int step = 1; high - step + 1 > low; step *= 2) {
       int probed = high - step + 1;
-      if (pages.get(probed).getBaseId() <= id) {
+      if (ReservationId.compareIds(pages.get(probed).getBaseId(), id) <= 0) {
         low = probed + 1;
       } else {
         high = probed - 1;
@@ -172,7 +183,7 @@ final class RecordTable {
     }
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      if (pages.get(middle).getBaseId() <= id) {
+      if (ReservationId.compareIds(pages.get(middle).getBaseId(), id) <= 0) {
         low = middle + 1;
       } else {
         high = middle - 1;

@@ -3,7 +3,7 @@ package io.sunlog.inventory;
 /**
  * A hold or an order.
  *
- * @param id the log index that created it
+ * @param id a {@link ReservationId}
  * @param seats ascending
  * @param deadlineMillis a hold's deadline in log time; 0 for an order
  * @param paymentReference empty for a hold

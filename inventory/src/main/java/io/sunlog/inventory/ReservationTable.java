@@ -37,11 +37,17 @@ final class ReservationTable {
   /** By the buyer's hash. Most tables never have one. */
   private @Nullable Map<Integer, BuyerSummary> summaries;
 
+  private @Nullable UndoLog undoLog;
+
   ReservationTable(ReservationKind kind) {
     this.kind = kind;
     records =
         new RecordTable(
             kind == ReservationKind.HOLD ? SnapshotPart.HOLD_PAGE : SnapshotPart.ORDER_PAGE);
+  }
+
+  void setUndoLog(@Nullable UndoLog log) {
+    undoLog = log;
   }
 
   boolean isEmpty() {
@@ -62,6 +68,9 @@ final class ReservationTable {
   }
 
   void addReservation(Reservation reservation) {
+    if (undoLog != null) {
+      undoLog.addStep(() -> removeReservation(reservation));
+    }
     BuyerSummary summary = findSummaryByHash(reservation.buyer());
     if (summary != null) {
       summary.addReservation(reservation);
@@ -75,6 +84,10 @@ final class ReservationTable {
 
   /** Replaces the reservation with the same id, buyer and number of seats. */
   void replaceReservation(Reservation reservation) {
+    if (undoLog != null) {
+      Reservation previous = getReservation(reservation.id());
+      undoLog.addStep(() -> replaceReservation(previous));
+    }
     records.replaceRecord(reservation.id(), encodeBody(reservation));
   }
 
@@ -88,6 +101,9 @@ final class ReservationTable {
             reservation.deadlineMillis(),
             reservation.paymentReference(),
             reservation.holdId());
+    if (undoLog != null) {
+      undoLog.addStep(() -> replaceSeats(changed, reservation.seats()));
+    }
     replaceReservation(changed);
     BuyerSummary summary = findSummaryByHash(reservation.buyer());
     if (summary != null) {
@@ -100,6 +116,9 @@ final class ReservationTable {
   }
 
   void removeReservation(Reservation reservation) {
+    if (undoLog != null) {
+      undoLog.addStep(() -> reinsertReservation(reservation));
+    }
     BuyerSummary summary = findSummaryByHash(reservation.buyer());
     if (summary != null) {
       summary.removeReservation(reservation);
@@ -109,11 +128,29 @@ final class ReservationTable {
     }
     records.removeRecord(reservation.id());
     modelledBytes -= MemoryModel.computeReservationBytes(kind, reservation);
-    if (reservation.id() > lastIndexedId) {
+    if (isUnindexed(reservation)) {
       unindexedCount--;
     } else {
       buyerIndex.removePair(hashBuyer(reservation.buyer()), reservation.id());
     }
+  }
+
+  private void reinsertReservation(Reservation reservation) {
+    BuyerSummary summary = findSummaryByHash(reservation.buyer());
+    if (summary != null) {
+      summary.addReservation(reservation);
+    }
+    records.reinsertRecord(reservation.id(), encodeBody(reservation));
+    modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
+    if (isUnindexed(reservation)) {
+      unindexedCount++;
+    } else {
+      buyerIndex.addPair(hashBuyer(reservation.buyer()), reservation.id());
+    }
+  }
+
+  private boolean isUnindexed(Reservation reservation) {
+    return ReservationId.compareIds(reservation.id(), lastIndexedId) > 0;
   }
 
   @Nullable Reservation findReservation(long id) {

@@ -5,11 +5,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Command} or a {@link Query}. Seats are in ascending order. */
 public sealed interface Result {
+  /** Returns whether the command had no effect, or the query has no answer. */
+  default boolean isRejection() {
+    return this instanceof Rejected || this instanceof AlreadyPurchased || this instanceof Aborted;
+  }
+
   /** A success with nothing to report. */
   record Done() implements Result {}
 
   /** A command without effect, or a query for something absent. */
   record Rejected(Rejection rejection) implements Result {}
+
+  /** The results of all writes of a transaction. */
+  record Committed(List<Result> results) implements Result {}
+
+  /** A transaction had no effect, because its write {@code failedWrite} got {@code rejection}. */
+  record Aborted(int failedWrite, Result rejection) implements Result {}
 
   /** A hold was created or extended. */
   record Held(long holdId, int[] seats, int expiresInSeconds) implements Result {}

@@ -49,6 +49,8 @@ public final class ResultCodec {
   private static final int SEAT_MAP_PAGE = 19;
   private static final int SCHEDULED_EVENT_SUMMARY = 20;
   private static final int EVENT_COUNTS = 21;
+  private static final int COMMITTED = 22;
+  private static final int ABORTED = 23;
 
   private static final byte[] ENCODED_DONE = writeResult(new Done());
   private static final Map<Rejection, byte[]> ENCODED_REJECTIONS = new EnumMap<>(Rejection.class);
@@ -77,6 +79,15 @@ public final class ResultCodec {
           case Done _ -> ByteWriter.startMessage(DONE);
           case Rejected rejected ->
               ByteWriter.startMessage(REJECTED).writeNumber(rejected.rejection().getCode());
+          case Result.Committed committed -> {
+            ByteWriter header = ByteWriter.startMessage(COMMITTED);
+            yield header.writeList(
+                committed.results(), item -> header.writeBytes(encodeResult(item)));
+          }
+          case Result.Aborted aborted ->
+              ByteWriter.startMessage(ABORTED)
+                  .writeNumber(aborted.failedWrite())
+                  .writeBytes(encodeResult(aborted.rejection()));
           case Held held ->
               ByteWriter.startMessage(HELD)
                   .writeNumber(held.holdId())
@@ -149,6 +160,8 @@ public final class ResultCodec {
         switch (type) {
           case DONE -> new Done();
           case REJECTED -> new Rejected(Rejection.findByCode(reader.readInt()));
+          case COMMITTED -> new Result.Committed(reader.readList(() -> readWriteResult(reader)));
+          case ABORTED -> new Result.Aborted(reader.readInt(), readWriteResult(reader));
           case HELD -> new Held(reader.readNumber(), reader.readSeats(), reader.readInt());
           case SOLD -> new Sold(reader.readNumber(), reader.readSeats());
           case EXPIRED -> new Expired(reader.readIds());
@@ -234,6 +247,15 @@ public final class ResultCodec {
           .writeNumber(item.blockedCount());
     }
     return SectionSummaries.convertList(summary.sections()).writeTo(writer);
+  }
+
+  private static Result readWriteResult(ByteReader reader) {
+    byte[] bytes = reader.readBytes();
+    int type = new ByteReader().startMessage(bytes);
+    if (type == COMMITTED || type == ABORTED) {
+      throw new IllegalArgumentException("a write of a transaction has the result type " + type);
+    }
+    return decodeResult(bytes);
   }
 
   private static ByteWriter writeEventPage(EventPage page) {

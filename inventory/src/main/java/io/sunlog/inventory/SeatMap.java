@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ final class SeatMap {
 
   private int ownerSlotCount;
   private long searchedBlockCount;
+  private @Nullable UndoLog undoLog;
 
   SeatMap(SeatLayout layout) {
     this.layout = layout;
@@ -105,6 +107,10 @@ final class SeatMap {
     int firstSeat = word * Long.SIZE;
     return (-1L << Math.max(0, from - firstSeat))
         & (-1L >>> Math.max(0, firstSeat + Long.SIZE - to));
+  }
+
+  void setUndoLog(@Nullable UndoLog log) {
+    undoLog = log;
   }
 
   SeatLayout getLayout() {
@@ -158,16 +164,36 @@ final class SeatMap {
 
   /** Sets the value that {@link #getOwner} returns for each of {@code seats}. */
   void setOwner(int[] seats, long owner) {
+    if (undoLog != null) {
+      undoLog.addStep(captureOwners(seats));
+    }
     for (int seat : seats) {
-      int block = layout.findBlock(seat);
-      setState(seat, layout.getSectionOfBlock(block), owner != 0 ? 1 : 0, owner < 0 ? 1 : 0);
-      getWritableOwners(block)[seat - layout.getBlockStart(block)] = owner;
-      if (owner == 0) {
-        noteFreedSeat(block);
+      setSeatOwner(seat, owner);
+    }
+  }
+
+  /** Returns an action that restores the present owners of {@code seats}. */
+  private Runnable captureOwners(int[] seats) {
+    long[] previous = new long[seats.length];
+    for (int index = 0; index < seats.length; index++) {
+      previous[index] = getOwner(seats[index]);
+    }
+    return () -> {
+      for (int index = 0; index < seats.length; index++) {
+        setSeatOwner(seats[index], previous[index]);
       }
-      if (mappedRuns != null) {
-        mappedRuns.invalidateBlock(block);
-      }
+    };
+  }
+
+  private void setSeatOwner(int seat, long owner) {
+    int block = layout.findBlock(seat);
+    setState(seat, layout.getSectionOfBlock(block), owner != 0 ? 1 : 0, owner < 0 ? 1 : 0);
+    getWritableOwners(block)[seat - layout.getBlockStart(block)] = owner;
+    if (owner == 0) {
+      noteFreedSeat(block);
+    }
+    if (mappedRuns != null) {
+      mappedRuns.invalidateBlock(block);
     }
   }
 
@@ -185,6 +211,16 @@ final class SeatMap {
 
   /** Blocks the free ones of {@code seats}, or frees the blocked ones, and returns their number. */
   int setBlocked(SeatSet seats, boolean blocking) {
+    if (undoLog != null) {
+      int[] changing =
+          Arrays.stream(seats.getIntervalStarts())
+              .flatMap(start -> IntStream.range(start, start + seats.getIntervalLength()))
+              .filter(seat -> blocking ? isFree(seat) : isBlocked(seat))
+              .toArray();
+      if (changing.length > 0) {
+        undoLog.addStep(() -> setBlocked(new SeatSelection.Named(changing), !blocking));
+      }
+    }
     return flipBlocked(
         seats, blocking ? 1 : -1, blocking ? word -> ~getTakenBits(word) : this::getBlockedBits);
   }

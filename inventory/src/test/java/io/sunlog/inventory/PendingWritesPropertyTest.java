@@ -104,6 +104,32 @@ class PendingWritesPropertyTest {
     }
   }
 
+  /** A transaction has several slots under one id, and its writes count as independent. */
+  @Property(tries = 150, seed = "4")
+  void holdsForTransactions(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Query> queries = new ArrayList<>(List.of(new GetEvent("e")));
+    for (int number = 0; number < 24; number++) {
+      queries.add(new GetSeat("e", number));
+      queries.add(
+          new Query.GetReservation(
+              "e", ReservationKind.HOLD, ReservationId.createId(number, number % 2)));
+    }
+    InventoryDriver driver = new InventoryDriver().enableVersion(3);
+    driver.applyCommand(
+        new CreateEvent("e", List.of(new Section("a", 12, 0), new Section("b", 12, 0)), 0, true));
+    checkRandomHistory(
+        random,
+        driver,
+        index ->
+            new Command.Transaction(
+                Stream.generate(
+                        () -> Command.Transaction.checkWrite(generateSeatCommand(random, index)))
+                    .limit(random.nextInt(1, 4))
+                    .toList()),
+        _ -> queries);
+  }
+
   private static Command generateBoxOfficeCommand(Random random, InventoryDriver driver) {
     int seat = random.nextInt(24);
     long orderId =
@@ -215,7 +241,7 @@ class PendingWritesPropertyTest {
       List<Command> rest = new ArrayList<>(remaining);
       Command command = rest.remove(next);
       // A rejection changes nothing but the next id, which other orders and seeds vary too.
-      if (future.applyCommand(command) instanceof Result.Rejected) {
+      if (future.applyCommand(command).isRejection()) {
         continue;
       }
       answers.forEach(

@@ -13,10 +13,13 @@ public interface PendingCommands {
   /** The result of {@link #findConflict} that permits an immediate answer. */
   long NO_CONFLICT = 0;
 
-  /** Adds {@code command} under an {@code id} that is positive and above every earlier one. */
+  /**
+   * Adds {@code command} under an {@code id} that is positive and above every earlier one, except
+   * that the {@link StateMachine#splitCommand parts} of a command share its id.
+   */
   void addCommand(long id, byte[] command);
 
-  /** Removes the command {@code id}, if it is in the set. */
+  /** Removes the command or the parts with {@code id}, if they are in the set. */
   void removeCommand(long id);
 
   /**

@@ -144,6 +144,16 @@ public interface StateMachine {
   }
 
   /**
+   * Narrows a command of the {@link #GLOBAL_SCOPE} to some scopes. It returns, computed without
+   * state, commands of other scopes, so that applying {@code command} has the effect of some of
+   * those <em>parts</em>. The replica locks, routes and tests conflicts by the parts, and applies
+   * only {@code command}. Without parts, the command can affect every query.
+   */
+  default List<byte[]> splitCommand(byte[] command) {
+    return List.of();
+  }
+
+  /**
    * Returns an upper estimate of the time in which {@link #apply} executes {@code command}, plus 10
    * ns for each byte of its result, or 0 if there is none. It is computed without state, must not
    * throw, and affects no result. The leader limits its unapplied commands by their time. Without

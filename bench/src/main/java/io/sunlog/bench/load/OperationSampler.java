@@ -55,6 +55,11 @@ final class OperationSampler {
     return eventSets.get(setDistribution.drawIndex(random));
   }
 
+  /** Gives each sale and catalog the same probability. */
+  EventSet drawAnyEventSet(SplittableRandom random) {
+    return eventSets.get(random.nextInt(eventSets.size()));
+  }
+
   String drawEventId(EventSet set, SplittableRandom random) {
     return set.eventIds().get(eventDistributions.get(set.index()).drawIndex(random));
   }

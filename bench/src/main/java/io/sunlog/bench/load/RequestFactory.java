@@ -1,6 +1,7 @@
 package io.sunlog.bench.load;
 
 import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.ExecuteTransactionRequest;
 import io.sunlog.api.v1.GetEventRequest;
 import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.GetSeatRequest;
@@ -13,6 +14,7 @@ import io.sunlog.bench.load.ReservationPool.Reservation;
 import io.sunlog.bench.workload.OperationType;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -22,6 +24,7 @@ import java.util.SplittableRandom;
  */
 final class RequestFactory {
   private static final int POOL_CAPACITY = 65_536;
+  private static final int BASKET_EVENT_COUNT = 3;
 
   /** A hold is used for this part of its ttl, so that it outlives the request that acts on it. */
   private static final double USABLE_TTL_SHARE = 0.8;
@@ -30,11 +33,14 @@ final class RequestFactory {
   private final long holdLifetimeNanos;
   private final List<ReservationPool> holds;
   private final List<ReservationPool> orders;
+  private final List<ReservationPool> baskets;
+  private final ReservationPool mixedBaskets = new ReservationPool(POOL_CAPACITY);
 
   RequestFactory(Workload.OrderSettings settings, List<EventSet> sets) {
     this.settings = settings;
     this.holdLifetimeNanos = Schedule.toNanos(USABLE_TTL_SHARE * settings.holdTtlSeconds());
     this.holds = sets.stream().map(_ -> new ReservationPool(POOL_CAPACITY)).toList();
+    this.baskets = sets.stream().map(_ -> new ReservationPool(POOL_CAPACITY)).toList();
     this.orders = sets.stream().map(_ -> new ReservationPool(POOL_CAPACITY)).toList();
   }
 
@@ -54,6 +60,11 @@ final class RequestFactory {
       String buyer,
       long nowNanos,
       SplittableRandom random) {
+    if (type.isBasket()) {
+      return request
+          .setExecuteTransaction(createBasket(type, set, sampler, buyer, nowNanos, random))
+          .build();
+    }
     Reservation reservation =
         switch (type) {
           case PURCHASE, RELEASE -> holds.get(set.index()).takeReservation(nowNanos);
@@ -93,8 +104,11 @@ final class RequestFactory {
   }
 
   /** Keeps the hold or order that a write, sent at {@code sentNanos}, created. */
-  void recordResponse(EventSet set, Request request, Response response, long sentNanos) {
-    if (response.hasHoldResult()) {
+  void recordResponse(
+      OperationType type, EventSet set, Request request, Response response, long sentNanos) {
+    if (type.isBasket()) {
+      recordBasket(getBaskets(type, set), request.getExecuteTransaction(), response, sentNanos);
+    } else if (response.hasHoldResult()) {
       CreateHoldRequest hold = request.getCreateHold();
       String id = response.getHoldResult().getHoldId();
       holds
@@ -110,6 +124,66 @@ final class RequestFactory {
           .addReservation(
               new Reservation(purchase.getEventId(), id, purchase.getBuyer(), Long.MAX_VALUE));
     }
+  }
+
+  /** Purchases the holds of an earlier basket if there is one, and otherwise creates holds. */
+  private ExecuteTransactionRequest.Builder createBasket(
+      OperationType type,
+      EventSet set,
+      OperationSampler sampler,
+      String buyer,
+      long nowNanos,
+      SplittableRandom random) {
+    ExecuteTransactionRequest.Builder basket = ExecuteTransactionRequest.newBuilder();
+    for (Reservation hold = getBaskets(type, set).takeReservation(nowNanos);
+        hold != null;
+        hold = hold.next()) {
+      basket.addWrites(createFollowUp(Request.newBuilder(), OperationType.PURCHASE, hold));
+    }
+    List<String> eventIds = new ArrayList<>();
+    while (basket.getWritesCount() < BASKET_EVENT_COUNT) {
+      EventSet source =
+          type == OperationType.BASKET || eventIds.isEmpty()
+              ? set
+              : sampler.drawAnyEventSet(random);
+      String eventId = sampler.drawEventId(source, random);
+      for (int index = 0; eventIds.contains(eventId) && index < source.eventIds().size(); index++) {
+        eventId = source.eventIds().get(index);
+      }
+      eventIds.add(eventId);
+      int firstSeat = sampler.drawBlockIndex(source, random) * Workload.BLOCK_SEAT_COUNT;
+      int blockSize = Math.min(Workload.BLOCK_SEAT_COUNT, source.seatCount() - firstSeat);
+      basket
+          .addWritesBuilder()
+          .setCreateHold(
+              createHold(firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));
+    }
+    return basket;
+  }
+
+  private void recordBasket(
+      ReservationPool pool, ExecuteTransactionRequest basket, Response response, long sentNanos) {
+    Reservation first = null;
+    for (int index = 0; index < response.getTransactionResult().getResultsCount(); index++) {
+      Response result = response.getTransactionResult().getResults(index);
+      if (result.hasHoldResult()) {
+        CreateHoldRequest hold = basket.getWrites(index).getCreateHold();
+        first =
+            new Reservation(
+                hold.getEventId(),
+                result.getHoldResult().getHoldId(),
+                hold.getBuyer(),
+                sentNanos + holdLifetimeNanos,
+                first);
+      }
+    }
+    if (first != null) {
+      pool.addReservation(first);
+    }
+  }
+
+  private ReservationPool getBaskets(OperationType type, EventSet set) {
+    return type == OperationType.BASKET ? baskets.get(set.index()) : mixedBaskets;
   }
 
   private CreateHoldRequest.Builder createHold(

@@ -14,8 +14,14 @@ final class ReservationPool {
    * A hold or an order.
    *
    * @param deadlineNanos the time from which it is no longer used
+   * @param next the next hold of the same basket
    */
-  record Reservation(String eventId, String id, String buyer, long deadlineNanos) {}
+  record Reservation(
+      String eventId, String id, String buyer, long deadlineNanos, @Nullable Reservation next) {
+    Reservation(String eventId, String id, String buyer, long deadlineNanos) {
+      this(eventId, id, buyer, deadlineNanos, null);
+    }
+  }
 
   private final int capacity;
   private final Queue<Reservation> reservations = new ConcurrentLinkedQueue<>();

@@ -124,21 +124,30 @@ final class ShardGenerator {
             .requests()
             .createRequest(
                 requestBuilder, type, set, sampler, buyer, scheduledNanos, requestRandom);
-    OperationClass writeClass =
-        sampler.isHomeSale(set) ? OperationClass.SALE_WRITE : OperationClass.OTHER_WRITE;
     long sentNanos = getClockNanos();
     lateness.recordNanos(sentNanos - scheduledNanos);
     if (!type.isRead()) {
       region.statistics().writeGaps().recordSend(sentNanos);
     }
     pendingCount.incrementAndGet();
-    OperationClass operationClass = type.isRead() ? OperationClass.READ : writeClass;
+    OperationClass operationClass = classifyOperation(type, sampler.isHomeSale(set));
     shard
         .sessions()
         .get(sessionIndex)
         .submitRequest(
             request,
-            new PendingOperation(shard, task, operationClass, set, scheduledNanos, sentNanos));
+            new PendingOperation(
+                shard, task, type, operationClass, set, scheduledNanos, sentNanos));
+  }
+
+  private static OperationClass classifyOperation(OperationType type, boolean homeSale) {
+    if (type.isBasket()) {
+      return homeSale && type == OperationType.BASKET
+          ? OperationClass.SALE_BASKET
+          : OperationClass.OTHER_BASKET;
+    }
+    OperationClass writeClass = homeSale ? OperationClass.SALE_WRITE : OperationClass.OTHER_WRITE;
+    return type.isRead() ? OperationClass.READ : writeClass;
   }
 
   private long getClockNanos() {
@@ -234,6 +243,7 @@ final class ShardGenerator {
   private final class PendingOperation implements EncodedResponseCallback {
     private final ClientShard shard;
     private final PhaseTask task;
+    private final OperationType type;
     private final OperationClass operationClass;
     private final EventSet set;
     private final long scheduledNanos;
@@ -242,12 +252,14 @@ final class ShardGenerator {
     PendingOperation(
         ClientShard shard,
         PhaseTask task,
+        OperationType type,
         OperationClass operationClass,
         EventSet set,
         long scheduledNanos,
         long sentNanos) {
       this.shard = shard;
       this.task = task;
+      this.type = type;
       this.operationClass = operationClass;
       this.set = set;
       this.scheduledNanos = scheduledNanos;
@@ -291,7 +303,7 @@ final class ShardGenerator {
             .statistics()
             .writeGaps()
             .recordCompletion(completedNanos, completion.isAcknowledged());
-        region.requests().recordResponse(set, request, response, sentNanos);
+        region.requests().recordResponse(type, set, request, response, sentNanos);
       }
       String readStrategy =
           !write && completion.isAcknowledged() ? response.getReadStrategy() : null;

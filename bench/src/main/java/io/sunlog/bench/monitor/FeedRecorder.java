@@ -1,6 +1,8 @@
 package io.sunlog.bench.monitor;
 
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.checker.HistoryWriter;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.ClientOptions;
@@ -88,7 +90,12 @@ public final class FeedRecorder implements Closeable {
 
   private void recordFeed(ClientOptions options) {
     try (SunlogClient client = SunlogClient.connect(options);
-        ChangeFeed feed = client.openChangeFeed(nextIndex)) {
+        ChangeFeed feed =
+            client.openChangeFeed(
+                ReadLogRequest.newBuilder()
+                    .setFrom(nextIndex)
+                    .setFeedVersion(FeedEntries.LATEST_VERSION)
+                    .build())) {
       while (!closed) {
         List<LogEntry> entries = pollEntries(feed);
         entries.forEach(writer::append);

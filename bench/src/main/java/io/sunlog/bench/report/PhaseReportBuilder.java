@@ -12,6 +12,7 @@ import io.sunlog.bench.statistics.Completion;
 import io.sunlog.bench.statistics.Latency;
 import io.sunlog.bench.statistics.LatencyHistogram;
 import io.sunlog.bench.statistics.LatencySet;
+import io.sunlog.bench.statistics.OperationClass;
 import io.sunlog.bench.statistics.PhaseStatistics;
 import io.sunlog.bench.statistics.RegionStatistics;
 import io.sunlog.bench.topology.Topology;
@@ -139,6 +140,8 @@ final class PhaseReportBuilder {
         settled.summarizeReads(),
         whole.summarizeSaleWrites(),
         settled.summarizeSaleWrites(),
+        settled.summarizeClasses(OperationClass.SALE_BASKET),
+        settled.summarizeClasses(OperationClass.OTHER_BASKET),
         strategyShares,
         Math.round(gapNanos / 1e5) / 10.0,
         statistics.getCount(Completion.UNKNOWN),

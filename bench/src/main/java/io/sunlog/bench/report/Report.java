@@ -130,6 +130,8 @@ public record Report(
       Latency settledReads,
       Latency saleWrites,
       Latency settledSaleWrites,
+      Latency settledSaleBaskets,
+      Latency settledOtherBaskets,
       Map<String, Double> readStrategyShares,
       double longestWriteGapMs,
       long unknown,

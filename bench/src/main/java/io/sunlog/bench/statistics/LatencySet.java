@@ -1,73 +1,93 @@
 package io.sunlog.bench.statistics;
 
+import static io.sunlog.bench.statistics.OperationClass.OTHER_BASKET;
+import static io.sunlog.bench.statistics.OperationClass.OTHER_WRITE;
+import static io.sunlog.bench.statistics.OperationClass.READ;
+import static io.sunlog.bench.statistics.OperationClass.SALE_BASKET;
+import static io.sunlog.bench.statistics.OperationClass.SALE_WRITE;
+
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
-/** One latency distribution for each {@link OperationClass}. Not thread-safe. */
+/** One latency distribution for each {@link OperationClass} that occurs. Not thread-safe. */
 public final class LatencySet {
   private final Supplier<LatencyHistogram> factory;
-  private final LatencyHistogram reads;
-  private final LatencyHistogram saleWrites;
-  private final LatencyHistogram otherWrites;
+  private final Map<OperationClass, LatencyHistogram> histograms =
+      new EnumMap<>(OperationClass.class);
 
   public LatencySet(Supplier<LatencyHistogram> factory) {
     this.factory = factory;
-    this.reads = factory.get();
-    this.saleWrites = factory.get();
-    this.otherWrites = factory.get();
   }
 
   void recordNanos(OperationClass operationClass, long latencyNanos) {
-    LatencyHistogram histogram =
-        switch (operationClass) {
-          case READ -> reads;
-          case SALE_WRITE -> saleWrites;
-          case OTHER_WRITE -> otherWrites;
-        };
-    histogram.recordNanos(latencyNanos);
+    getHistogram(operationClass).recordNanos(latencyNanos);
   }
 
   void packCounts() {
-    reads.packCounts();
-    saleWrites.packCounts();
-    otherWrites.packCounts();
+    histograms.values().forEach(LatencyHistogram::packCounts);
   }
 
   /** Adds the values of {@code other} and returns this set. */
   public LatencySet addAll(LatencySet other) {
-    reads.addAll(other.reads);
-    saleWrites.addAll(other.saleWrites);
-    otherWrites.addAll(other.otherWrites);
+    other.histograms.forEach((operationClass, added) -> getHistogram(operationClass).addAll(added));
     return this;
   }
 
   void writeTo(DataOutput output) throws IOException {
-    reads.writeTo(output);
-    saleWrites.writeTo(output);
-    otherWrites.writeTo(output);
+    for (OperationClass operationClass : OperationClass.values()) {
+      LatencyHistogram histogram = histograms.get(operationClass);
+      output.writeBoolean(histogram != null);
+      if (histogram != null) {
+        histogram.writeTo(output);
+      }
+    }
   }
 
   void addFrom(DataInput input) throws IOException {
-    reads.addFrom(input);
-    saleWrites.addFrom(input);
-    otherWrites.addFrom(input);
+    for (OperationClass operationClass : OperationClass.values()) {
+      if (input.readBoolean()) {
+        getHistogram(operationClass).addFrom(input);
+      }
+    }
   }
 
   public Latency summarizeReads() {
-    return reads.getSummary();
+    return summarizeClasses(READ);
   }
 
   public Latency summarizeSaleWrites() {
-    return saleWrites.getSummary();
+    return summarizeClasses(SALE_WRITE, SALE_BASKET);
   }
 
   public Latency summarizeWrites() {
-    return factory.get().addAll(saleWrites).addAll(otherWrites).getSummary();
+    return summarizeClasses(SALE_WRITE, OTHER_WRITE, SALE_BASKET, OTHER_BASKET);
   }
 
   public Latency summarizeAll() {
-    return factory.get().addAll(reads).addAll(saleWrites).addAll(otherWrites).getSummary();
+    return summarizeClasses(OperationClass.values());
+  }
+
+  public Latency summarizeClasses(OperationClass... classes) {
+    LatencyHistogram sum = factory.get();
+    for (OperationClass operationClass : classes) {
+      LatencyHistogram histogram = histograms.get(operationClass);
+      if (histogram != null) {
+        sum.addAll(histogram);
+      }
+    }
+    return sum.getSummary();
+  }
+
+  private LatencyHistogram getHistogram(OperationClass operationClass) {
+    LatencyHistogram histogram = histograms.get(operationClass);
+    if (histogram == null) {
+      histogram = factory.get();
+      histograms.put(operationClass, histogram);
+    }
+    return histogram;
   }
 }

@@ -8,7 +8,15 @@ public enum OperationType {
   HOLD,
   PURCHASE,
   RELEASE,
-  REFUND;
+  REFUND,
+  /** A transaction on three events of one sale or catalog. */
+  BASKET,
+  /** A transaction on three events of any sales and catalogs. */
+  MIXED_BASKET;
+
+  public boolean isBasket() {
+    return this == BASKET || this == MIXED_BASKET;
+  }
 
   public boolean isRead() {
     return this == SEAT || this == RANGE || this == SUMMARY;

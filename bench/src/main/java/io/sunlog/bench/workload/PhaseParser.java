@@ -104,7 +104,8 @@ final class PhaseParser {
         getNumberOrZero("zipf", 10),
         parseTypeShares(getValue(phase, "reads").allowKeys("seat", "range", "summary")),
         parseTypeShares(
-            getValue(phase, "writes").allowKeys("hold", "purchase", "release", "refund")),
+            getValue(phase, "writes")
+                .allowKeys("hold", "purchase", "release", "refund", "basket", "mixed_basket")),
         (int) getNumberOrZero("max_staleness_ms", Integer.MAX_VALUE));
   }
 

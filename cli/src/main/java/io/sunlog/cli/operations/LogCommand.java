@@ -2,6 +2,7 @@ package io.sunlog.cli.operations;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.ReadLogRequest;
@@ -101,7 +102,12 @@ public final class LogCommand implements Callable<Integer> {
 
   private void printFeed() throws IOException, InterruptedException {
     try (SunlogClient client = remote.connectClient()) {
-      var request = ReadLogRequest.newBuilder().setFrom(from).setEvent(event).build();
+      var request =
+          ReadLogRequest.newBuilder()
+              .setFrom(from)
+              .setEvent(event)
+              .setFeedVersion(FeedEntries.LATEST_VERSION)
+              .build();
       long commitIndex = readCommitIndex(client, request);
       try (ChangeFeed feed = client.openChangeFeed(request)) {
         printEntries(feed, follow ? Long.MAX_VALUE : commitIndex);

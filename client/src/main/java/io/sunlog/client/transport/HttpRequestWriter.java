@@ -99,9 +99,26 @@ final class HttpRequestWriter {
   private static void writeObject(JsonGenerator json, Map<FieldDescriptor, Object> fields)
       throws IOException {
     json.writeStartObject();
+    writeFields(json, fields);
+    json.writeEndObject();
+  }
+
+  private static void writeFields(JsonGenerator json, Map<FieldDescriptor, Object> fields)
+      throws IOException {
     for (var field : fields.entrySet()) {
       json.writeFieldName(field.getKey().getName());
       writeValue(json, field.getValue());
+    }
+  }
+
+  /** Writes a write of a transaction as its operation's name and fields. */
+  private static void writeOperation(JsonGenerator json, Request write) throws IOException {
+    FieldDescriptor operation =
+        Request.getDescriptor().findFieldByNumber(write.getOperationCase().getNumber());
+    json.writeStartObject();
+    if (operation != null) {
+      json.writeStringField("operation", operation.getName());
+      writeFields(json, ((Message) write.getField(operation)).getAllFields());
     }
     json.writeEndObject();
   }
@@ -120,6 +137,8 @@ final class HttpRequestWriter {
       json.writeEndObject();
     } else if (value instanceof SeatList seats) {
       writeValue(json, seats.getNumbersList());
+    } else if (value instanceof Request write) {
+      writeOperation(json, write);
     } else if (value instanceof Message message) {
       writeObject(json, message.getAllFields());
     } else if (value instanceof ByteString bytes) {

@@ -69,6 +69,7 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
       case EXCHANGE_SEATS -> createRoute(POST, order + "/exchange", ResultCase.EXCHANGE_RESULT);
       case GET_SEAT_MAP -> createRoute(GET, event + "/map", ResultCase.SEAT_MAP);
       case REFUND_ORDER -> createRoute(POST, order + "/refund", ResultCase.REFUND_RESULT);
+      case EXECUTE_TRANSACTION -> createRoute(POST, "transactions", ResultCase.TRANSACTION_RESULT);
       case APPEND_RECORD -> createRoute(POST, "log", none);
       case GET_SEAT -> createRoute(GET, event + "/seats/:seat", ResultCase.SEAT);
       case GET_SEAT_RANGE -> createRoute(GET, event + "/seats", ResultCase.SEAT_RANGE);

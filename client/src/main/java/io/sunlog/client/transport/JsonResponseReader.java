@@ -19,6 +19,7 @@ import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.SectionSummary;
+import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.api.v1.WriteEntry;
 import java.io.IOException;
 import java.util.Locale;
@@ -93,20 +94,38 @@ final class JsonResponseReader {
 
   /** A logged write names its operation, which gives the types of its request and result. */
   private static WriteEntry readWriteEntry(JsonNode object) throws IOException {
-    JsonNode requestObject = object.path("request");
-    String name = requestObject.path("operation").asText();
-    Request.Builder request = Request.newBuilder();
-    FieldDescriptor operation = findField(request, name);
-    if (operation == null || operation.getContainingOneof() == null) {
-      throw new IOException("the logged operation \"" + name + "\" is not supported");
-    }
-    request.setField(operation, readValue(request, operation, openParser(requestObject)));
+    Request request = readRequest(object.path("request"));
     return WriteEntry.newBuilder()
         .setClientId(object.path("client_id").asText())
         .setSequence(object.path("sequence").asLong())
         .setRequest(request)
         .setResult(readResponse(request.getOperationCase(), openParser(object.path("result"))))
         .build();
+  }
+
+  private static Request readRequest(JsonNode object) throws IOException {
+    return readOneofCase(Request.newBuilder(), "operation", object).build();
+  }
+
+  /** The result of a write of a transaction names its type, unless it has none. */
+  private static Response readWriteResult(JsonNode object) throws IOException {
+    Response.Builder response =
+        Response.newBuilder()
+            .setOutcome(Outcome.OUTCOME_OK)
+            .setIndex(object.path("index").asLong());
+    return (object.has("result") ? readOneofCase(response, "result", object) : response).build();
+  }
+
+  /** Sets the field that {@code object} names in {@code oneofName} from its other properties. */
+  private static <B extends Message.Builder> B readOneofCase(
+      B message, String oneofName, JsonNode object) throws IOException {
+    String name = object.path(oneofName).asText();
+    FieldDescriptor field = findField(message, name);
+    if (field == null || field.getRealContainingOneof() == null) {
+      throw new IOException("the " + oneofName + " \"" + name + "\" is not supported");
+    }
+    message.setField(field, readValue(message, field, openParser(object)));
+    return message;
   }
 
   private static JsonParser openParser(JsonNode node) throws IOException {
@@ -118,6 +137,9 @@ final class JsonResponseReader {
   private static Message readMessage(Message.Builder message, JsonParser json) throws IOException {
     if (message instanceof WriteEntry.Builder) {
       return readWriteEntry(MAPPER.readTree(json));
+    }
+    if (message instanceof Request.Builder) {
+      return readRequest(MAPPER.readTree(json));
     }
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       readField(message, name, json);
@@ -162,7 +184,11 @@ final class JsonResponseReader {
       throws IOException {
     requireType(json.currentToken() == JsonToken.START_ARRAY, field, json);
     while (json.nextToken() != JsonToken.END_ARRAY) {
-      message.addRepeatedField(field, readValue(message, field, json));
+      message.addRepeatedField(
+          field,
+          message instanceof TransactionResult.Builder
+              ? readWriteResult(MAPPER.readTree(json))
+              : readValue(message, field, json));
     }
   }
 

@@ -3,6 +3,7 @@ package io.sunlog.core.admin;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScopeMeter {
   private static final long NO_SLOT = -1;
+  private static final long[] NO_SCOPES = {};
 
   private final Applier applier;
   private final ReplicaContext.Stopwatch sinceReport;
@@ -45,10 +47,20 @@ public final class ScopeMeter {
     }
   }
 
-  public synchronized void recordWrites(CommandBatch commands) {
+  /** A split command counts once for each part. Only the caller uses {@code scopeMachine}. */
+  public synchronized void recordWrites(CommandBatch commands, StateMachine scopeMachine) {
     if (policy.controllerEnabled()) {
       for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
-        addCount(writeCounts, cursor.getScope(), 1);
+        long[] partScopes =
+            cursor.getScope() == StateMachine.GLOBAL_SCOPE
+                ? SplitScopes.listScopes(scopeMachine, cursor.copyCommand())
+                : NO_SCOPES;
+        if (partScopes.length == 0) {
+          addCount(writeCounts, cursor.getScope(), 1);
+        }
+        for (long scope : partScopes) {
+          addCount(writeCounts, scope, 1);
+        }
       }
     }
   }

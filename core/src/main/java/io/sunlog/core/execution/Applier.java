@@ -18,6 +18,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.core.model.memory.MemoryUse;
 import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.ResultBatch;
@@ -294,6 +295,10 @@ public final class Applier {
 
   public long getCommandScope(byte[] command) {
     return scopeMachine.getCommandScope(command);
+  }
+
+  public long[] listSplitScopes(byte[] command) {
+    return SplitScopes.listScopes(scopeMachine, command);
   }
 
   public long getQueryScope(byte[] query) {

@@ -13,6 +13,7 @@ import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -106,7 +107,8 @@ public final class StateLoads {
       }
     }
     for (CommandCursor cursor = batch.openCursor(); !scopes.isEmpty() && cursor.moveToNext(); ) {
-      if (scopes.remove(cursor.getScope())) {
+      // Each global command can need other units.
+      if (cursor.getScope() == StateMachine.GLOBAL_SCOPE || scopes.remove(cursor.getScope())) {
         prefetchUnits(pager, pager.findCommandLoads(cursor.copyCommand()), true);
       }
     }

@@ -3,7 +3,9 @@ package io.sunlog.core.gateway;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandBatchBuilder;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.core.model.request.OutcomeListener;
+import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,12 +31,14 @@ final class CommandCollector {
 
   private final GatewayIntake intake;
   private final ResultDispatcher dispatcher;
+  private final StateMachine scopeMachine;
   private final List<OpenBatch> openBatches = new ArrayList<>();
 
   /** The reusable builder for each index of {@link #openBatches}. */
   private final List<CommandBatchBuilder> builders = new ArrayList<>();
 
-  CommandCollector(GatewayIntake intake, ResultDispatcher dispatcher) {
+  CommandCollector(GatewayIntake intake, ResultDispatcher dispatcher, StateMachine scopeMachine) {
+    this.scopeMachine = scopeMachine;
     this.intake = intake;
     this.dispatcher = dispatcher;
   }
@@ -46,7 +50,7 @@ final class CommandCollector {
     // A batch waits until the commit index reaches maxIssueIndex, which must delay no other id.
     OpenBatch batch =
         findOrOpenBatch(
-            issueIndex > intake.highestKnownCommitIndex ? -issueIndex : intake.getRoute(scope));
+            issueIndex > intake.highestKnownCommitIndex ? -issueIndex : findRoute(command, scope));
     if (batch == null || !batch.builder.hasCapacityFor(command.command().length)) {
       return false;
     }
@@ -60,10 +64,25 @@ final class CommandCollector {
     for (OpenBatch batch : openBatches) {
       CommandBatch commands = batch.builder.build(intake.createOrigin());
       intake.loadMeter.recordWrites(commands);
-      intake.scopeMeter.recordWrites(commands);
+      intake.scopeMeter.recordWrites(commands, scopeMachine);
       sink.accept(new PendingCommandBatch(commands, batch.maxIssueIndex, batch.waiters));
     }
     openBatches.clear();
+  }
+
+  /** A split command takes the route of the oldest grant that it touches. */
+  private long findRoute(Payload.ClientCommand command, long scope) {
+    long route = intake.getRoute(scope);
+    if (scope == StateMachine.GLOBAL_SCOPE) {
+      for (long partScope : SplitScopes.listScopes(scopeMachine, command.command())) {
+        long partRoute = intake.getRoute(partScope);
+        if (route == GatewayIntake.DIRECT_ROUTE
+            || (partRoute != GatewayIntake.DIRECT_ROUTE && partRoute < route)) {
+          route = partRoute;
+        }
+      }
+    }
+    return route;
   }
 
   private @Nullable OpenBatch findOrOpenBatch(long route) {

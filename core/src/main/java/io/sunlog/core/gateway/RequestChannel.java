@@ -42,7 +42,7 @@ public final class RequestChannel {
     this.scopeMachine = scopeMachine;
     this.host = host;
     dispatcher = new ResultDispatcher(intake, host);
-    commands = new CommandCollector(intake, dispatcher);
+    commands = new CommandCollector(intake, dispatcher, scopeMachine);
     queries = new QueryCollector(intake, dispatcher);
   }
 

@@ -1,7 +1,6 @@
 package io.sunlog.server.gateway;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
@@ -13,6 +12,7 @@ import io.sunlog.client.SunlogException;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.service.RequestForwarder;
 import io.sunlog.server.stream.StreamSource;
+import io.sunlog.server.translation.FeedVersions;
 import io.sunlog.server.translation.Responses;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +26,7 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
   /** The index of a feed page is a barrier, unlike that of an inventory read. */
   @Override
   public CompletableFuture<Response> submitBarrier() {
-    return requestPage(ReadLogRequest.newBuilder().setLimit(1).build());
+    return requestPage(createRequest().setLimit(1).build());
   }
 
   @Override
@@ -65,15 +65,14 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
       return;
     }
     listener.appendEntries(barrier.getIndex() + 1, List.of());
-    try (ChangeFeed feed = client.openChangeFeed(barrier.getIndex() + 1)) {
+    try (ChangeFeed feed =
+        client.openChangeFeed(createRequest().setFrom(barrier.getIndex() + 1).build())) {
       while (!Thread.interrupted()) {
         List<LogEntry> entries = feed.pollEntries(POLL_TIMEOUT);
         if (!entries.isEmpty()) {
           listener.appendEntries(
               entries.getFirst().getIndex(),
-              entries.stream()
-                  .map(entry -> new EncodedEntry(findEventId(entry), entry.toByteString()))
-                  .toList());
+              entries.stream().map(UpstreamSource::encodeEntry).toList());
         }
       }
     } catch (InterruptedException cancelled) {
@@ -85,15 +84,14 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
     }
   }
 
-  private static String findEventId(LogEntry entry) {
-    if (!entry.hasWrite()) {
-      return entry.getExpiry().getEventId();
-    }
-    Request request = entry.getWrite().getRequest();
-    FieldDescriptor operation =
-        Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
-    FieldDescriptor field =
-        operation == null ? null : operation.getMessageType().findFieldByName("event_id");
-    return field == null ? "" : (String) ((Message) request.getField(operation)).getField(field);
+  private static EncodedEntry encodeEntry(LogEntry entry) {
+    return new EncodedEntry(
+        FeedEntries.listEventIds(entry),
+        FeedVersions.needsVersion2(entry.getWrite().getRequest()),
+        entry.toByteString());
+  }
+
+  private static ReadLogRequest.Builder createRequest() {
+    return ReadLogRequest.newBuilder().setFeedVersion(FeedEntries.LATEST_VERSION);
   }
 }

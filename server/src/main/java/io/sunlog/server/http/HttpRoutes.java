@@ -57,6 +57,7 @@ final class HttpRoutes {
           createRoute("POST /v1/events/:event_id/unblock", Request.UNBLOCK_SEATS_FIELD_NUMBER),
           createRoute("POST /v1/events/:event_id/cancel", Request.CANCEL_EVENT_FIELD_NUMBER),
           createRoute("POST /v1/events/:event_id/update", Request.UPDATE_EVENT_FIELD_NUMBER),
+          createRoute("POST /v1/transactions", Request.EXECUTE_TRANSACTION_FIELD_NUMBER),
           createRoute("POST /v1/log", Request.APPEND_RECORD_FIELD_NUMBER),
           createRoute("GET /v1/admin/status", Request.GET_STATUS_FIELD_NUMBER),
           createRoute("GET /v1/admin/explain", Request.EXPLAIN_CONTROLLER_FIELD_NUMBER),

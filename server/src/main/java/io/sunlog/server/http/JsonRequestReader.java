@@ -10,9 +10,11 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.inventory.Limits;
 import io.sunlog.server.translation.InvalidRequestException;
@@ -21,11 +23,12 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Fills a request message from JSON and URL parameters, refusing unknown fields and wrong types.
  */
-final class JsonRequestReader {
+public final class JsonRequestReader {
   private static final int MAX_NESTING_DEPTH = 8;
 
   /** No valid body has more objects and arrays. Each takes about 150 bytes while it is parsed. */
@@ -44,7 +47,7 @@ final class JsonRequestReader {
   private JsonRequestReader() {}
 
   /** Reads a JSON object. An empty {@code body} sets nothing. */
-  static void readBody(byte[] body, Message.Builder message) {
+  public static void readBody(byte[] body, Message.Builder message) {
     JsonNode root;
     try {
       checkContainerCount(body);
@@ -134,6 +137,27 @@ final class JsonRequestReader {
     return message;
   }
 
+  /** Reads a write of a transaction: its {@code operation}, and that operation's fields. */
+  private static Request readWrite(String name, JsonNode node) {
+    ObjectNode fields = (ObjectNode) checkType(node.isObject(), name, "a JSON object", node);
+    try {
+      JsonNode operationName =
+          Objects.requireNonNullElse(fields.remove("operation"), fields.nullNode());
+      FieldDescriptor operation = Request.getDescriptor().findFieldByName(operationName.asText());
+      if (operation == null || operation.getContainingOneof() == null) {
+        throw createException(
+            "operation", "the name of a write, such as create_hold", operationName);
+      }
+      Request.Builder write = Request.newBuilder();
+      return write
+          .setField(
+              operation, readObject(name, fields, write.newBuilderForField(operation)).build())
+          .build();
+    } catch (IllegalArgumentException invalid) {
+      throw new IllegalArgumentException(name + ": " + invalid.getMessage(), invalid);
+    }
+  }
+
   /** Null is an empty list, not an absent one: some JSON encoders write an empty list as null. */
   private static SeatList readSeatList(String name, JsonNode node) {
     SeatList.Builder seats = SeatList.newBuilder();
@@ -166,7 +190,10 @@ final class JsonRequestReader {
               .textValue();
       case BYTE_STRING ->
           decodeBase64(name, checkType(node.isTextual(), name, "a base64 string", node));
-      case MESSAGE -> readObject(name, node, parent.newBuilderForField(field)).build();
+      case MESSAGE ->
+          field.getMessageType().equals(Request.getDescriptor())
+              ? readWrite(name + "[" + parent.getRepeatedFieldCount(field) + "]", node)
+              : readObject(name, node, parent.newBuilderForField(field)).build();
       default ->
           throw new IllegalStateException(
               "no JSON form for the request field " + field.getFullName());

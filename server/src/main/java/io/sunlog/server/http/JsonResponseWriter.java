@@ -46,8 +46,11 @@ public final class JsonResponseWriter {
     return output.toByteArray();
   }
 
-  private static void writeResponseFields(JsonGenerator json, MessageView response)
-      throws IOException {
+  /**
+   * Only a write of a transaction {@code namesResult}, as no route gives the type of its result.
+   */
+  private static void writeResponseFields(
+      JsonGenerator json, MessageView response, boolean namesResult) throws IOException {
     long outcome = response.getNumber(Response.OUTCOME_FIELD_NUMBER);
     for (Field field : response.schema.fields) {
       int offset = response.findValue(field);
@@ -60,6 +63,9 @@ public final class JsonResponseWriter {
             default -> offset != ABSENT;
           };
       if (written && field.oneofName != null) {
+        if (namesResult) {
+          writeOneofCase(json, field);
+        }
         writeFields(json, response.readMessage(field, offset));
       } else if (written) {
         writeField(json, response, field);
@@ -192,7 +198,16 @@ public final class JsonResponseWriter {
       case DOUBLE -> json.writeNumber(message.readDouble(offset));
       case BOOL -> json.writeBoolean(message.readNumber(offset) != 0);
       case ENUM -> json.writeString(field.getConstantName((int) message.readNumber(offset)));
-      case MESSAGE -> writeMessage(json, message.readMessage(field, offset));
+      case MESSAGE -> {
+        MessageView value = message.readMessage(field, offset);
+        if (field.repeated && hasType(value, Response.getDescriptor())) {
+          json.writeStartObject();
+          writeResponseFields(json, value, true);
+          json.writeEndObject();
+        } else {
+          writeMessage(json, value);
+        }
+      }
       default ->
           throw new IllegalStateException(
               "no JSON form for " + field.name + " of type " + field.type);
@@ -206,7 +221,7 @@ public final class JsonResponseWriter {
     }
     json.writeStartObject();
     if (hasType(message, Response.getDescriptor())) {
-      writeResponseFields(json, message);
+      writeResponseFields(json, message, false);
     } else if (hasType(message, Request.getDescriptor())) {
       writeRequestFields(json, message);
     } else if (hasType(message, Section.getDescriptor())) {

@@ -37,6 +37,7 @@ public enum Role {
           CREATE_ORDER,
           REFUND_ORDER,
           EXCHANGE_SEATS,
+          EXECUTE_TRANSACTION,
           ADD_SECTIONS,
           BLOCK_SEATS,
           UNBLOCK_SEATS,

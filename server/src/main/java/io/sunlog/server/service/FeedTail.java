@@ -46,8 +46,8 @@ final class FeedTail {
     /** Starts or continues after {@code index}. The entries up to it are not passed. */
     void skipTo(long index);
 
-    /** {@code command} is null unless {@code entry} has executed one on an event. */
-    void acceptEntry(AppliedEntry entry, Command.@Nullable EventCommand command);
+    /** {@code command} is null unless {@code entry} has executed one. */
+    void acceptEntry(AppliedEntry entry, @Nullable Command command);
 
     /** Follows the entries up to {@code index}, which may be none, and each {@link #wakeThread}. */
     void finishBatch(long index);
@@ -140,13 +140,12 @@ final class FeedTail {
       }
       List<Subscriber> unfiltered = subscribersByEvent.getOrDefault("", List.of());
       for (AppliedEntry entry : page.records()) {
-        Command.EventCommand command = FeedTranslator.findEventCommand(entry);
+        Command command = FeedTranslator.findCommand(entry);
         for (Subscriber subscriber : unfiltered) {
           subscriber.acceptEntry(entry, command);
         }
-        if (command != null) {
-          for (Subscriber subscriber :
-              subscribersByEvent.getOrDefault(command.eventId(), List.of())) {
+        for (String eventId : command == null ? List.<String>of() : command.listEventIds()) {
+          for (Subscriber subscriber : subscribersByEvent.getOrDefault(eventId, List.of())) {
             subscriber.acceptEntry(entry, command);
           }
         }

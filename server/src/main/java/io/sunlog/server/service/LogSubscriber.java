@@ -4,6 +4,7 @@ import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.inventory.Command;
 import io.sunlog.server.stream.StreamSource;
 import io.sunlog.server.translation.FeedTranslator;
+import io.sunlog.server.translation.FeedVersions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,12 @@ final class LogSubscriber implements FeedTail.Subscriber {
   }
 
   @Override
-  public void acceptEntry(AppliedEntry entry, Command.@Nullable EventCommand command) {
+  public void acceptEntry(AppliedEntry entry, @Nullable Command command) {
     entries.add(
         new StreamSource.EncodedEntry(
-            command == null ? "" : command.eventId(), translator.encodeEntry(entry, command)));
+            command == null ? List.of() : command.listEventIds(),
+            FeedVersions.needsVersion2(command),
+            translator.encodeEntry(entry, command)));
   }
 
   @Override

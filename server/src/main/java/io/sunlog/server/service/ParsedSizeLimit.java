@@ -17,6 +17,9 @@ public final class ParsedSizeLimit {
   /** The largest valid seat map has an estimate of under 12 MiB. */
   private static final long MAX_PARSED_BYTES = 16L << 20;
 
+  /** A transaction contains requests, so the schema does not bound the nesting. */
+  private static final int MAX_DEPTH = 16;
+
   private static final int FIELD_BYTES = 32;
 
   /** For a nested message or an unknown field. */
@@ -28,7 +31,7 @@ public final class ParsedSizeLimit {
   public static boolean isExceeded(Descriptor type, byte[] bytes, int offset, int length)
       throws IOException {
     return (long) length * OBJECT_BYTES > MAX_PARSED_BYTES
-        && estimateBytes(type, CodedInputStream.newInstance(bytes, offset, length))
+        && estimateBytes(type, CodedInputStream.newInstance(bytes, offset, length), 0)
             > MAX_PARSED_BYTES;
   }
 
@@ -39,9 +42,9 @@ public final class ParsedSizeLimit {
             .formatted(Limits.MAX_SECTIONS, Limits.MAX_REQUEST_MAP_ITEMS));
   }
 
-  /** No request type contains itself, so the schema bounds the recursion. */
-  private static long estimateBytes(Descriptor type, CodedInputStream input) throws IOException {
-    long sizeBytes = 0;
+  private static long estimateBytes(Descriptor type, CodedInputStream input, int depth)
+      throws IOException {
+    long sizeBytes = depth > MAX_DEPTH ? MAX_PARSED_BYTES + 1 : 0;
     while (sizeBytes <= MAX_PARSED_BYTES && !input.isAtEnd()) {
       int tag = input.readTag();
       int wireType = WireFormat.getTagWireType(tag);
@@ -49,7 +52,7 @@ public final class ParsedSizeLimit {
       FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       if (field != null && delimited && field.getType() == FieldDescriptor.Type.MESSAGE) {
         int outerLimit = input.pushLimit(input.readRawVarint32());
-        sizeBytes += OBJECT_BYTES + estimateBytes(field.getMessageType(), input);
+        sizeBytes += OBJECT_BYTES + estimateBytes(field.getMessageType(), input, depth + 1);
         input.popLimit(outerLimit);
       } else if (wireType == WireFormat.WIRETYPE_START_GROUP) {
         int startOffset = input.getTotalBytesRead();

@@ -123,9 +123,10 @@ final class SeatLoader implements AutoCloseable {
         return Optional.empty();
       }
       for (AppliedEntry entry : entries) {
-        Command.EventCommand command = FeedTranslator.findEventCommand(entry);
-        if (command != null && command.eventId().equals(eventId)) {
-          var added = SeatChangeTranslator.translateChanges(index, command, entry.result());
+        Command command = FeedTranslator.findCommand(entry);
+        if (command != null && command.listEventIds().contains(eventId)) {
+          var added =
+              SeatChangeTranslator.translateChanges(index, eventId, command, entry.result());
           if (added == null) {
             return Optional.empty();
           }

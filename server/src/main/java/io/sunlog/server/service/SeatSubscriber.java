@@ -79,11 +79,11 @@ final class SeatSubscriber implements FeedTail.Subscriber {
   }
 
   @Override
-  public void acceptEntry(AppliedEntry entry, Command.@Nullable EventCommand command) {
+  public void acceptEntry(AppliedEntry entry, @Nullable Command command) {
     long index = entry.entry().getIndex();
     List<SeatChange> added =
         SeatChangeTranslator.translateChanges(
-            index, Objects.requireNonNull(command), entry.result());
+            index, eventId, Objects.requireNonNull(command), entry.result());
     if (added == null) {
       finishBatch(index - 1);
       skipTo(index);

@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
 /** Consecutive entries of the change feed, encoded as the field of a {@link LogPage}. */
@@ -28,6 +30,9 @@ final class LogChunk {
 
   private final Map<String, IntArrayList> positionsByEvent = new HashMap<>();
 
+  /** The events of the entries that need feed version 2. */
+  private final Set<String> version2EventIds = new HashSet<>();
+
   LogChunk(long fromIndex, List<StreamSource.EncodedEntry> entries) {
     this.fromIndex = fromIndex;
     offsets = new int[entries.size() + 1];
@@ -36,7 +41,12 @@ final class LogChunk {
       offsets[position + 1] =
           offsets[position]
               + CodedOutputStream.computeBytesSize(LogPage.ENTRIES_FIELD_NUMBER, entry.bytes());
-      positionsByEvent.computeIfAbsent(entry.eventId(), _ -> new IntArrayList()).addInt(position);
+      for (String eventId : entry.eventIds()) {
+        positionsByEvent.computeIfAbsent(eventId, _ -> new IntArrayList()).addInt(position);
+      }
+      if (entry.needsVersion2()) {
+        version2EventIds.addAll(entry.eventIds());
+      }
     }
     byte[] bytes = new byte[offsets[entries.size()]];
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);
@@ -56,6 +66,11 @@ final class LogChunk {
 
   long getNextIndex() {
     return fromIndex + offsets.length - 1;
+  }
+
+  /** Returns whether an entry of {@code eventId}, or any if that is empty, needs feed version 2. */
+  boolean needsVersion2(String eventId) {
+    return eventId.isEmpty() ? !version2EventIds.isEmpty() : version2EventIds.contains(eventId);
   }
 
   int getSizeBytes() {

@@ -61,7 +61,9 @@ final class LogFollower extends Follower {
     }
     committedIndex = Math.max(committedIndex, Math.max(confirmation.index(), view.nextIndex() - 1));
     // Only the source can tell whether an index beyond the log is one of another history.
-    if (from < view.getFirstIndex() || from > committedIndex + 1) {
+    if (from < view.getFirstIndex()
+        || from > committedIndex + 1
+        || view.needsConversion(nextRequest)) {
       readPage(due && !confirmation.equals(reported), confirmation);
       return 0;
     }

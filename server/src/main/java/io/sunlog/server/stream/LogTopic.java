@@ -1,6 +1,7 @@
 package io.sunlog.server.stream;
 
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.server.translation.FeedVersions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,6 +25,24 @@ final class LogTopic extends Topic implements StreamSource.LogListener {
   record View(List<LogChunk> chunks, long nextIndex, Confirmation confirmation) {
     long getFirstIndex() {
       return chunks.isEmpty() ? nextIndex : chunks.getFirst().getFromIndex();
+    }
+
+    /**
+     * Returns whether {@code request} may reach an entry that only the source can convert for it.
+     */
+    boolean needsConversion(ReadLogRequest request) {
+      if (!FeedVersions.isVersion1(request)) {
+        return false;
+      }
+      for (LogChunk chunk : chunks.reversed()) {
+        if (chunk.getNextIndex() <= request.getFrom()) {
+          break;
+        }
+        if (chunk.needsVersion2(request.getEvent())) {
+          return true;
+        }
+      }
+      return false;
     }
 
     /** Returns the page for {@code request}, which starts at or after the first index. */

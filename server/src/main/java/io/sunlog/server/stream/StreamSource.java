@@ -76,7 +76,8 @@ public interface StreamSource {
   /**
    * An encoded {@link io.sunlog.api.v1.LogEntry}.
    *
-   * @param eventId the event whose filter selects it, or empty
+   * @param eventIds the events whose filters select it
+   * @param needsVersion2 whether a reader of feed version 1 must not get these {@code bytes}
    */
-  record EncodedEntry(String eventId, ByteString bytes) {}
+  record EncodedEntry(List<String> eventIds, boolean needsVersion2, ByteString bytes) {}
 }

@@ -83,6 +83,8 @@ final class CommandFormatter {
               : request.setUnblockSeats(formatUnblock(set));
       case Command.CancelEvent cancel ->
           request.setCancelEvent(CancelEventRequest.newBuilder().setEventId(cancel.eventId()));
+      case Command.Transaction transaction ->
+          request.setExecuteTransaction(TransactionTranslator.formatTransaction(transaction));
       case Command.AppendRecord append ->
           request.setAppendRecord(
               AppendRecordRequest.newBuilder().setData(ByteString.copyFrom(append.data())));

@@ -112,6 +112,8 @@ final class CommandTranslator {
         yield new Command.SetBlocked(unblock.getEventId(), false, seats, unblock.getNote());
       }
       case CANCEL_EVENT -> new Command.CancelEvent(request.getCancelEvent().getEventId());
+      case EXECUTE_TRANSACTION ->
+          TransactionTranslator.parseTransaction(request.getExecuteTransaction());
       case APPEND_RECORD -> parseRecord(request.getAppendRecord().getData());
       default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
     };

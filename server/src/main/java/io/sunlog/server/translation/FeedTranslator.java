@@ -60,12 +60,12 @@ public final class FeedTranslator {
 
   /** Returns whether {@code applied} executed a write or an expiry on {@code eventId}. */
   public static boolean isOnEvent(AppliedEntry applied, String eventId) {
-    Command.EventCommand command = findEventCommand(applied);
-    return command != null && command.eventId().equals(eventId);
+    Command command = findCommand(applied);
+    return command != null && command.listEventIds().contains(eventId);
   }
 
-  /** Returns the write or expiry that {@code applied} executed on an event, or null. */
-  public static Command.@Nullable EventCommand findEventCommand(AppliedEntry applied) {
+  /** Returns the write or expiry that {@code applied} executed, or null. */
+  public static @Nullable Command findCommand(AppliedEntry applied) {
     if (applied.disposition() != AppliedEntry.Disposition.EXECUTED) {
       return null;
     }
@@ -77,15 +77,14 @@ public final class FeedTranslator {
               throw new IllegalArgumentException(
                   "executed entry " + applied.entry() + " has no command");
         };
-    return CommandCodec.decodeCommand(command) instanceof Command.EventCommand eventCommand
-        ? eventCommand
-        : null;
+    return CommandCodec.decodeCommand(command);
   }
 
   /** Returns {@code request} with its default limit, or throws {@link IllegalArgumentException}. */
   public static ReadLogRequest validateRequest(ReadLogRequest request) {
     Limits.checkRange("from", request.getFrom(), 0, Long.MAX_VALUE - MAX_LIMIT);
     Limits.checkRange("limit", request.getLimit(), 0, MAX_LIMIT);
+    Limits.checkRange("feed_version", request.getFeedVersion(), 0, Integer.MAX_VALUE);
     if (!request.getEvent().isEmpty()) {
       Limits.checkEventId("event", request.getEvent());
     }

@@ -1,8 +1,12 @@
 package io.sunlog.server.translation;
 
 import io.sunlog.inventory.Limits;
+import io.sunlog.inventory.ReservationId;
 
-/** The text form of hold and order ids: {@code h} or {@code o}, then the decimal log index. */
+/**
+ * The text form of hold and order ids: {@code h} or {@code o}, then the decimal log index. A later
+ * write of a transaction adds a hyphen and its ordinal.
+ */
 enum ReservationIds {
   HOLD("h", "hold_id"),
   ORDER("o", "order_id"),
@@ -23,12 +27,17 @@ enum ReservationIds {
   }
 
   String formatId(long id) {
-    return prefix + id;
+    int ordinal = ReservationId.getOrdinal(id);
+    return ordinal == 0 ? prefix + id : prefix + ReservationId.getIndex(id) + "-" + ordinal;
   }
 
   /** Writes {@link #formatId} of the positive {@code id}. */
   void writeId(ProtoOutput output, int fieldNumber, long id) {
-    output.writePrefixedId(fieldNumber, prefix.charAt(0), id);
+    if (ReservationId.getOrdinal(id) == 0) {
+      output.writePrefixedId(fieldNumber, prefix.charAt(0), id);
+    } else {
+      output.writeText(fieldNumber, formatId(id));
+    }
   }
 
   /** Parses an id. Ids are opaque to users, so any other text names one that does not exist. */
@@ -36,18 +45,37 @@ enum ReservationIds {
     if (text.isEmpty()) {
       throw new IllegalArgumentException(field + " is required");
     }
-    if (!text.startsWith(prefix) || text.startsWith("0", 1) || text.length() > 1 + MAX_DIGITS) {
+    if (!text.startsWith(prefix)) {
       return ABSENT_ID;
     }
-    long id = 0;
-    for (int i = 1; i < text.length(); i++) {
+    int hyphenOffset = this == SECTION ? -1 : text.indexOf('-');
+    long index = parsePositive(text, 1, hyphenOffset < 0 ? text.length() : hyphenOffset);
+    if (this != SECTION && index > ReservationId.MAX_INDEX) {
+      return ABSENT_ID;
+    }
+    if (hyphenOffset < 0) {
+      return index;
+    }
+    long ordinal = parsePositive(text, hyphenOffset + 1, text.length());
+    return index == 0 || ordinal == 0 || ordinal >= Limits.MAX_TRANSACTION_WRITES
+        ? ABSENT_ID
+        : ReservationId.createId(index, (int) ordinal);
+  }
+
+  /** Returns 0 unless the characters are a decimal number without a leading zero. */
+  private static long parsePositive(String text, int fromOffset, int toOffset) {
+    if (text.startsWith("0", fromOffset) || toOffset - fromOffset > MAX_DIGITS) {
+      return 0;
+    }
+    long number = 0;
+    for (int i = fromOffset; i < toOffset; i++) {
       int digit = text.charAt(i) - '0';
       if (digit < 0 || digit > 9) {
-        return ABSENT_ID;
+        return 0;
       }
-      id = 10 * id + digit;
+      number = 10 * number + digit;
     }
-    return id;
+    return number;
   }
 
   long parsePageToken(String token) {

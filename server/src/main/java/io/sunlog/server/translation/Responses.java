@@ -12,6 +12,7 @@ public final class Responses {
   public static final String SEQUENCE_REUSED = "sequence_reused";
   public static final String LOG_COMPACTED = "log_compacted";
   public static final String ENTRIES_LOST = "entries_lost";
+  public static final String FEED_VERSION_REQUIRED = "feed_version_required";
   public static final String REFUSED = "refused";
   public static final String NOT_ENABLED = "not_enabled";
   public static final String UNAUTHENTICATED = "unauthenticated";

@@ -11,6 +11,7 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.api.v1.SectionSummary;
+import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
 import io.sunlog.inventory.SaleTimes;
@@ -30,8 +31,12 @@ final class ResultEncoder {
       writeSummary(output, summary, encoded);
       return;
     }
-    Result result = ResultCodec.decodeResult(encoded);
-    boolean ok = !(result instanceof Result.Rejected || result instanceof Result.AlreadyPurchased);
+    writeResult(output, index, ResultCodec.decodeResult(encoded), logTimeMillis);
+  }
+
+  private static void writeResult(
+      ProtoOutput output, long index, Result result, long logTimeMillis) {
+    boolean ok = !result.isRejection();
     writeHeader(output, ok ? Outcome.OUTCOME_OK_VALUE : Outcome.OUTCOME_REJECTED_VALUE, index);
     switch (result) {
       case Result.Seat seat -> writeSeat(output, seat);
@@ -43,6 +48,7 @@ final class ResultEncoder {
       case Result.Released released -> writeRelease(output, released);
       case Result.Refunded refunded -> writeRefund(output, refunded);
       case Result.Done _ -> {}
+      case Result.Committed committed -> writeCommitted(output, index, committed);
       default ->
           output.writeFields(
               ResultTranslator.formatResult(index, result, logTimeMillis)
@@ -55,6 +61,16 @@ final class ResultEncoder {
   private static void writeHeader(ProtoOutput output, int outcome, long index) {
     output.writeNumber(Response.OUTCOME_FIELD_NUMBER, outcome);
     output.writeNumber(Response.INDEX_FIELD_NUMBER, index);
+  }
+
+  private static void writeCommitted(ProtoOutput output, long index, Result.Committed committed) {
+    int start = output.startMessage(Response.TRANSACTION_RESULT_FIELD_NUMBER);
+    for (Result result : committed.results()) {
+      int resultStart = output.startMessage(TransactionResult.RESULTS_FIELD_NUMBER);
+      writeResult(output, index, result, 0);
+      output.endMessage(resultStart);
+    }
+    output.endMessage(start);
   }
 
   private static void writeSeat(ProtoOutput output, Result.Seat seat) {

@@ -48,6 +48,9 @@ final class ResultTranslator {
       case Result.Done _ -> response;
       case Result.Rejected rejected ->
           response.setOutcome(Outcome.OUTCOME_REJECTED).setReason(rejected.rejection().getReason());
+      case Result.Committed committed ->
+          response.setTransactionResult(TransactionTranslator.formatCommitted(index, committed));
+      case Result.Aborted aborted -> TransactionTranslator.formatAborted(index, aborted);
       case Result.Held held ->
           response.setHoldResult(
               HoldResult.newBuilder()

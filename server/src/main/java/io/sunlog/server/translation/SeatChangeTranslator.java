@@ -5,6 +5,7 @@ import io.sunlog.api.v1.SeatState;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,15 +20,35 @@ public final class SeatChangeTranslator {
   private SeatChangeTranslator() {}
 
   /**
-   * Returns the changes that {@code command} made at {@code index}, or null if the entry does not
-   * list them, so that the event must be read again.
+   * Returns the changes that {@code command} made in {@code eventId} at {@code index}, or null if
+   * the entry does not list them, so that the event must be read again.
    */
   public static @Nullable List<SeatChange> translateChanges(
-      long index, Command.EventCommand command, byte[] encodedResult) {
+      long index, String eventId, Command command, byte[] encodedResult) {
     Result result = ResultCodec.decodeResult(encodedResult);
-    if (result instanceof Result.Rejected || result instanceof Result.AlreadyPurchased) {
+    if (result.isRejection()) {
       return List.of();
     }
+    if (!(command instanceof Command.Transaction(List<Command.EventCommand> writes))) {
+      return translateWrite(index, (Command.EventCommand) command, result);
+    }
+    List<SeatChange> changes = new ArrayList<>();
+    for (int ordinal = 0; ordinal < writes.size(); ordinal++) {
+      if (writes.get(ordinal).eventId().equals(eventId)) {
+        List<SeatChange> added =
+            translateWrite(
+                index, writes.get(ordinal), ((Result.Committed) result).results().get(ordinal));
+        if (added == null) {
+          return null;
+        }
+        changes.addAll(added);
+      }
+    }
+    return changes;
+  }
+
+  private static @Nullable List<SeatChange> translateWrite(
+      long index, Command.EventCommand command, Result result) {
     return switch (command) {
       case Command.SetOnSale _,
           Command.SetOnSaleAsScheduled _,

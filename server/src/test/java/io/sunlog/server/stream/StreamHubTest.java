@@ -234,7 +234,8 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
                 .mapToObj(
                     index ->
                         new EncodedEntry(
-                            "e" + index % 10,
+                            List.of("e" + index % 10),
+                            false,
                             LogEntry.newBuilder().setIndex(index).build().toByteString()))
                 .toList());
 

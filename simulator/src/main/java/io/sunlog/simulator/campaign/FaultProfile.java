@@ -11,5 +11,8 @@ public enum FaultProfile {
   STALE_READS,
 
   /** The standard faults, with scheduled openings and closings, and reads of totals. */
-  SCHEDULED_SALES
+  SCHEDULED_SALES,
+
+  /** The standard faults, with writes that span events. */
+  TRANSACTIONS
 }

@@ -4,6 +4,7 @@ import io.sunlog.api.v1.ExchangeSeatsRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
+import io.sunlog.checker.InventoryModel;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ final class RandomRequests {
   private final Set<String> createdEvents = new HashSet<>();
   private final Set<String> cancelledEvents = new HashSet<>();
   private @Nullable RandomSchedules schedules;
+  private boolean drawsTransactions;
 
   RandomRequests(RandomChoices choices) {
     this.choices = choices;
@@ -37,10 +39,29 @@ final class RandomRequests {
     schedules = added;
   }
 
+  void addTransactions() {
+    drawsTransactions = true;
+  }
+
   /** Returns a write without a client id and a sequence. */
   Request drawWrite() {
     Request write = drawUnscheduledWrite();
+    if (drawsTransactions && InventoryModel.isTransactional(write) && choices.drawBoolean(0.4)) {
+      return drawTransaction(write);
+    }
     return schedules == null ? write : schedules.varyWrite(write);
+  }
+
+  private Request drawTransaction(Request firstWrite) {
+    Request.Builder request = Request.newBuilder();
+    var transaction = request.getExecuteTransactionBuilder().addWrites(firstWrite);
+    for (int remaining = choices.drawInteger(1, 4); remaining > 0; remaining--) {
+      Request write = drawUnscheduledWrite();
+      if (InventoryModel.isTransactional(write)) {
+        transaction.addWrites(write);
+      }
+    }
+    return request.build();
   }
 
   private Request drawUnscheduledWrite() {
@@ -197,6 +218,13 @@ final class RandomRequests {
 
   /** Remembers what {@code write} created, and returns a read that is likely to show its effect. */
   Request observeWrite(Request write, Response response) {
+    if (write.hasExecuteTransaction()) {
+      List<Request> reads = new ArrayList<>();
+      for (Response result : response.getTransactionResult().getResultsList()) {
+        reads.add(observeWrite(write.getExecuteTransaction().getWrites(reads.size()), result));
+      }
+      return choices.drawElement(reads);
+    }
     if (response.hasHoldResult() && write.hasCreateHold()) {
       var hold = response.getHoldResult();
       return addReservation(

@@ -100,6 +100,8 @@ public final class Simulation {
       workload.addStaleReads();
     } else if (profile == FaultProfile.SCHEDULED_SALES) {
       workload.addScheduledSales();
+    } else if (profile == FaultProfile.TRANSACTIONS) {
+      workload.addTransactions();
     }
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {

@@ -76,6 +76,10 @@ final class Workload {
     requests.addSchedules(new RandomSchedules(cluster, choices));
   }
 
+  void addTransactions() {
+    requests.addTransactions();
+  }
+
   void pauseClients() {
     paused = true;
   }

@@ -3,6 +3,7 @@ package io.sunlog.simulator.cluster;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Section;
+import java.util.List;
 
 /** Shorthands for common inventory requests. {@link ClientSession} adds a write's identity. */
 public final class InventoryRequests {
@@ -48,6 +49,12 @@ public final class InventoryRequests {
   public static Request getSeat(String eventId, int seat) {
     Request.Builder request = Request.newBuilder();
     request.getGetSeatBuilder().setEventId(eventId).setSeat(seat);
+    return request.build();
+  }
+
+  public static Request createTransaction(List<Request> writes) {
+    Request.Builder request = Request.newBuilder();
+    request.getExecuteTransactionBuilder().addAllWrites(writes);
     return request.build();
   }
 }

@@ -7,13 +7,17 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +46,11 @@ public final class GrantMonitor {
       return revocationIndex == Long.MAX_VALUE;
     }
 
+    boolean hasHolderOf(GrantState other) {
+      return entry.witnesses().getFirst().equals(other.entry.witnesses().getFirst())
+          && entry.holderStreamsId() == other.entry.holderStreamsId();
+    }
+
     boolean isHeldBy(int replica, long bootId) {
       return entry.witnesses().getFirst().equals(new Payload.GrantScopes.Witness(replica, bootId));
     }
@@ -60,7 +69,7 @@ public final class GrantMonitor {
   private final Coverage coverage;
   private final GrantWitnessMonitor witnesses;
   private final LongSupplier trueClock;
-  private final ToLongFunction<byte[]> commandScopes;
+  private final Function<byte[], List<Long>> commandScopes;
   private final Map<Long, TermState> terms = new HashMap<>();
   private final Map<IntentId, Registration> registrations = new HashMap<>();
   private final Map<Integer, Long> bootIds = new HashMap<>();
@@ -74,7 +83,7 @@ public final class GrantMonitor {
       Coverage coverage,
       GrantWitnessMonitor witnesses,
       LongSupplier trueClock,
-      ToLongFunction<byte[]> commandScopes) {
+      Function<byte[], List<Long>> commandScopes) {
     this.coverage = coverage;
     this.witnesses = witnesses;
     this.trueClock = trueClock;
@@ -179,26 +188,29 @@ public final class GrantMonitor {
   }
 
   private void checkCommand(TermState term, LogEntry entry, Payload.Command command) {
-    GrantState grant =
-        term.openGrantsByScope.isEmpty()
-            ? null
-            : term.openGrantsByScope.get(commandScopes.applyAsLong(command.command()));
+    List<Long> scopes =
+        term.openGrantsByScope.isEmpty() ? List.of() : commandScopes.apply(command.command());
+    List<GrantState> touched =
+        scopes.stream().map(term.openGrantsByScope::get).filter(Objects::nonNull).toList();
     IntentId intent = entry.getIntent();
-    if (grant == null && intent == null) {
+    if (intent == null && touched.stream().noneMatch(each -> each.active)) {
+      if (!touched.isEmpty()) {
+        coverage.countState(RareState.COMMAND_UNDER_INACTIVE_GRANT);
+      }
       return;
     }
-    if (grant != null && !grant.active && intent == null) {
-      coverage.countState(RareState.COMMAND_UNDER_INACTIVE_GRANT);
-      return;
-    }
+    GrantState grant = intent == null ? null : term.grantsByIndex.get(intent.grant().index());
     if (grant == null
         || intent == null
-        || intent.grant().index() != grant.index
+        || !grant.isOpen()
+        // The transactions of one batch share an intent, under a grant that one of them touches.
+        || (!touched.contains(grant) && !isTransaction(command))
+        || touched.stream().anyMatch(each -> each.active && !each.hasHolderOf(grant))
         || !isRegistered(term, grant, intent, command)) {
       throw new InvariantViolation(
           Kind.INVALID_INTENT,
-          "entry %s has the intent %s, which is not registered under its scope's grant %s"
-              .formatted(entry, intent, grant == null ? null : grant.index));
+          "entry %s has the intent %s, which is not registered under its scopes' grants %s"
+              .formatted(entry, intent, touched.stream().map(each -> each.index).toList()));
     }
     if (intent.number() <= grant.lastIntentNumber) {
       throw new InvariantViolation(
@@ -215,6 +227,10 @@ public final class GrantMonitor {
     }
     grant.lastIntentNumber = intent.number();
     grant.active = true;
+  }
+
+  private static boolean isTransaction(Payload.Command command) {
+    return CommandCodec.decodeCommand(command.command()) instanceof Command.Transaction;
   }
 
   /** A holder that leads registers its intents without a message. */

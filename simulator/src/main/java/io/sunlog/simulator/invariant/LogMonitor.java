@@ -76,7 +76,7 @@ public final class LogMonitor {
             coverage,
             new GrantWitnessMonitor(membership, coverage),
             trueClock,
-            reads::getCommandScope);
+            reads::listCommandScopes);
     newest = new EntryNode(membership.getInitialConfiguration());
     nodes.put(newest.position, newest);
     committed.add(newest);

@@ -74,8 +74,11 @@ public final class ReadMonitor {
     return reference.getQueryScope(query);
   }
 
-  long getCommandScope(byte[] command) {
-    return reference.getCommandScope(command);
+  /** Returns the scope of each part of {@code command}, or else its own. */
+  List<Long> listCommandScopes(byte[] command) {
+    List<byte[]> parts = reference.splitCommand(command);
+    return (parts.isEmpty() ? List.of(command) : parts)
+        .stream().map(reference::getCommandScope).toList();
   }
 
   void applyEntry(AppliedEntry record) {

@@ -59,6 +59,20 @@ class CampaignTest {
   }
 
   @Test
+  void findsNoViolationWithTransactions() throws Exception {
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            1,
+            20,
+            2,
+            seed ->
+                Simulation.runSeed(
+                    seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.TRANSACTIONS, null));
+
+    assertThat(summary.failures()).isEmpty();
+  }
+
+  @Test
   void findsNoViolationWithFrequentRollbacks() throws Exception {
     Campaign.Summary summary =
         Campaign.runSeeds(

@@ -85,6 +85,11 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Command.RefundOrder("e", "x", 4, new int[] {1}),
             new Command.ExchangeSeats(
                 "e", "x", 4, new int[0], new SeatSelection.BestAvailable(1, "", true), "p"),
+            new Command.Transaction(
+                List.of(
+                    new Command.ReleaseHold("e", "x", 2),
+                    new Command.CreateHold("e", "x", new SeatSelection.Named(new int[] {0}), 1),
+                    new Command.RefundOrder("f", "x", 4))),
             new Command.AppendRecord(new byte[] {1}));
     List<byte[]> seeds = new ArrayList<>();
     for (Query query : queries) {

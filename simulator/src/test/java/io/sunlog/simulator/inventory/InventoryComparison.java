@@ -23,6 +23,7 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.inventory.ReservationId;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.statemachine.Snapshot;
@@ -119,7 +120,7 @@ final class InventoryComparison {
 
   /** Applies an expiry of {@code holdIds}, due or not, and returns the number that expired. */
   int expireHolds(String eventId, List<String> holdIds) {
-    long[] ids = holdIds.stream().mapToLong(id -> Long.parseLong(id.substring(1))).toArray();
+    long[] ids = holdIds.stream().mapToLong(InventoryComparison::parseId).toArray();
     return applyExpiry(CommandCodec.encodeCommand(new Command.ExpireHolds(eventId, ids)));
   }
 
@@ -161,6 +162,11 @@ final class InventoryComparison {
     assertThat(Digests.computeDigest(capturedSnapshot))
         .as("the canonical snapshot")
         .isEqualTo(expectedDigest);
+  }
+
+  private static long parseId(String id) {
+    String[] numbers = (id.substring(1) + "-0").split("-", -1);
+    return ReservationId.createId(Long.parseLong(numbers[0]), Integer.parseInt(numbers[1]));
   }
 
   private Response executeWrite(Request request) {

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 final class InventoryDifferentialTest {
   private static final int SEED_COUNT = Integer.getInteger("inventory.seedCount", 100);
   private static final int STEP_COUNT = 1500;
-  private static final int INVENTORY_OPERATION_COUNT = 25;
+  private static final int INVENTORY_OPERATION_COUNT = 26;
 
   private final InventoryComparison comparison = new InventoryComparison();
   private final Set<Request.OperationCase> successfulOperations = new TreeSet<>();

@@ -11,6 +11,7 @@ import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
+import io.sunlog.checker.InventoryModel;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,21 @@ final class RequestGenerator {
   private static final List<String> SECTIONS = List.of("floor", "Floor", "席", "s".repeat(64));
   private static final List<String> PAYMENT_REFERENCES = List.of("", "p", "😀".repeat(64));
   private static final List<String> UNKNOWN_IDS =
-      List.of("h0", "o0", "h01", "o+5", "h-1", "h", "5", "H5", "h٥", "o" + "9".repeat(19));
+      List.of(
+          "h0",
+          "o0",
+          "h01",
+          "o+5",
+          "h-1",
+          "h",
+          "5",
+          "H5",
+          "h5-0",
+          "h5-01",
+          "o5-100",
+          "h5-",
+          "h٥",
+          "o" + "9".repeat(19));
 
   /** A hold or order that was created, and that may have been removed since. */
   record Reservation(String eventId, String buyer, String id, List<Integer> seats) {}
@@ -51,7 +66,12 @@ final class RequestGenerator {
   }
 
   void recordResponse(Request.Builder request, Response response) {
-    if (response.hasHoldResult() && request.hasCreateHold()) {
+    if (request.hasExecuteTransaction()) {
+      int ordinal = 0;
+      for (Response result : response.getTransactionResult().getResultsList()) {
+        recordResponse(request.getExecuteTransactionBuilder().getWritesBuilder(ordinal++), result);
+      }
+    } else if (response.hasHoldResult() && request.hasCreateHold()) {
       CreateHoldRequest hold = request.getCreateHold();
       holds.add(
           new Reservation(
@@ -79,6 +99,33 @@ final class RequestGenerator {
   }
 
   Request.Builder generateRequest() {
+    return random.nextInt(6) == 0 ? generateTransaction() : generateSingleRequest();
+  }
+
+  /** Most writes are small orders and holds, so that long transactions get far. */
+  private Request.Builder generateTransaction() {
+    Request.Builder request = Request.newBuilder();
+    var transaction = request.getExecuteTransactionBuilder();
+    int writeCount = chooseItem(List.of(1, 2, 2, 3, 3, 6, 100));
+    while (transaction.getWritesCount() < writeCount) {
+      Request.Builder write = generateSingleRequest();
+      if (random.nextInt(writeCount) > 1) {
+        write.setCreateHold(
+            CreateHoldRequest.newBuilder()
+                .setEventId(chooseEventId())
+                .setBuyer(chooseItem(BUYERS))
+                .setCount(1)
+                .setTtlS(chooseTtl()));
+      }
+      if (InventoryModel.isTransactional(write.build())
+          && write.getBlockSeats().getCount() + write.getUnblockSeats().getCount() <= 1000) {
+        transaction.addWrites(write);
+      }
+    }
+    return request;
+  }
+
+  private Request.Builder generateSingleRequest() {
     Request.Builder request = Request.newBuilder();
     int percentile = random.nextInt(100);
     if (percentile < 6) {

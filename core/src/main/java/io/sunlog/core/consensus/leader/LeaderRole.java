@@ -70,7 +70,7 @@ public final class LeaderRole {
     this.holder = holder;
     handoff = new Handoff(context, local);
     local.log().addListener(handoff);
-    proposals = new ProposalRouter(context, local, holder);
+    proposals = new ProposalRouter(context, local, holder, applier);
     window = new AppendWindow(context, local, applier);
     sinceHandoff = context.createStopwatch();
   }

@@ -5,6 +5,7 @@ import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import io.sunlog.core.consensus.lease.LeaseHolder;
 import io.sunlog.core.consensus.lease.RoutedProposals;
 import io.sunlog.core.consensus.replication.Pacing;
+import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.IntentId;
@@ -16,6 +17,8 @@ import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,8 @@ final class ProposalRouter {
   private final LocalState local;
   private final LeaseHolder holder;
   private final RoutedProposals routed;
+  private final Function<byte[], long[]> splitScopeLister;
+  private final LongFunction<@Nullable Grant> grantFinder = this::findGrant;
   private final ProposalQueue incoming;
 
   /** Batches that wait for a grant's entry or revocation, without delaying any other. */
@@ -42,7 +47,8 @@ final class ProposalRouter {
   private final ReplicaContext.Stopwatch sinceForwardByLeader;
   private long observedChangeCount;
 
-  ProposalRouter(ReplicaContext context, LocalState local, LeaseHolder holder) {
+  ProposalRouter(ReplicaContext context, LocalState local, LeaseHolder holder, Applier applier) {
+    splitScopeLister = applier::listSplitScopes;
     this.context = context;
     this.local = local;
     this.holder = holder;
@@ -128,7 +134,8 @@ final class ProposalRouter {
 
   private void appendOrRoute(Proposal proposal, Leadership leadership) {
     CommandBatch batch = proposal.batch();
-    Grant grant = findGrant(batch.getScope(0));
+    GlobalCommands globals = inspectBatch(batch);
+    Grant grant = findRoutingGrant(batch.getScope(0), globals);
     IntentId intent = proposal.intent();
     if (grant != null
         && intent != null
@@ -137,28 +144,33 @@ final class ProposalRouter {
       // The holder drops every intent up to the last one that it applies.
       if (intent.number() > grant.getLastIntentNumber()) {
         checkInvariant(
-            !needsSplit(batch),
+            !needsSplit(batch, globals),
             "intent %d has a scope outside grant %d",
             intent.number(),
             grant.getIndex());
-        leadership.appendAdmittedCommands(proposal, intent, incoming);
+        if (admitCommands(globals, grant, leadership)) {
+          leadership.appendAdmittedCommands(proposal, intent, incoming);
+        } else {
+          // Later intents may be appended first, so the batch will need a new one.
+          deferred.addProposal(
+              new Proposal(batch, null, proposal.hopCount(), proposal.ageMillis()));
+        }
       }
     } else if (!leadership.hasAppended(batch)) {
-      appendOrRouteUnregistered(proposal, grant, leadership);
+      appendOrRouteUnregistered(proposal, globals, grant, leadership);
     }
   }
 
   /** {@code grant} is that of the first scope of {@code proposal}. */
   private void appendOrRouteUnregistered(
-      Proposal proposal, @Nullable Grant grant, Leadership leadership) {
-    if (needsSplit(proposal.batch())) {
-      splitProposal(proposal).forEach(part -> appendOrRoute(part, leadership));
-    } else if (hasGlobalCommand(proposal.batch())
-        && !leadership.getGrantor().admitGlobalCommand()) {
+      Proposal proposal, GlobalCommands globals, @Nullable Grant grant, Leadership leadership) {
+    if (needsSplit(proposal.batch(), globals)) {
+      splitProposal(proposal, globals).forEach(part -> appendOrRoute(part, leadership));
+    } else if (!admitCommands(globals, grant, leadership)) {
       deferred.addProposal(proposal);
     } else if (grant == null) {
       leadership.appendAdmittedCommands(proposal, null, incoming);
-    } else if (!grant.isActive()) {
+    } else if (!grant.isActive() && !globals.hasActiveGrant()) {
       // Its gateway sent it before receiving the grant, and a detour would double its latency.
       leadership.appendAdmittedCommands(proposal, null, incoming);
     } else if (holder.isOwnGrant(grant)) {
@@ -176,13 +188,14 @@ final class ProposalRouter {
       sendToLeader(proposal.createNextHop(intent));
       return;
     }
-    Grant grant = findGrant(proposal.batch().getScope(0));
+    GlobalCommands globals = inspectBatch(proposal.batch());
+    Grant grant = findRoutingGrant(proposal.batch().getScope(0), globals);
     if (intent != null
         && intent.grant().term() == local.terms().getTerm()
         && intent.grant().index() > local.log().getLastIndex()) {
       deferred.addProposal(proposal);
-    } else if (needsSplit(proposal.batch())) {
-      splitProposal(proposal).forEach(this::forwardProposal);
+    } else if (needsSplit(proposal.batch(), globals)) {
+      splitProposal(proposal, globals).forEach(this::forwardProposal);
     } else if (grant != null && holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (grant != null && proposal.hopCount() == 0 && holder.canReachHolder(grant)) {
@@ -192,13 +205,19 @@ final class ProposalRouter {
     }
   }
 
-  private static boolean hasGlobalCommand(CommandBatch batch) {
-    for (int slot = 0; slot < batch.getScopeCount(); slot++) {
-      if (batch.getScope(slot) == StateMachine.GLOBAL_SCOPE) {
-        return true;
-      }
+  private GlobalCommands inspectBatch(CommandBatch batch) {
+    return GlobalCommands.inspectBatch(batch, splitScopeLister, grantFinder);
+  }
+
+  /** Returns whether {@code globals} need no intent but one under {@code grant}. */
+  private static boolean admitCommands(
+      GlobalCommands globals, @Nullable Grant grant, Leadership leadership) {
+    if (globals.unbounded()) {
+      return leadership.getGrantor().admitGlobalCommand();
     }
-    return false;
+    return grant == null
+        || globals.grantsByScope().isEmpty()
+        || leadership.getGrantor().admitSplitCommands(grant, globals.grantsByScope());
   }
 
   private static boolean isRegistered(IntentId intent) {
@@ -209,21 +228,25 @@ final class ProposalRouter {
     return local.log().getGrants().findByScope(local.terms().getTerm(), scope);
   }
 
-  private long findGrantIndex(long scope) {
-    if (scope == StateMachine.GLOBAL_SCOPE) {
+  private @Nullable Grant findRoutingGrant(long scope, GlobalCommands globals) {
+    return scope == StateMachine.GLOBAL_SCOPE ? globals.findRoutingGrant() : findGrant(scope);
+  }
+
+  private long findGrantIndex(long scope, GlobalCommands globals) {
+    if (scope == StateMachine.GLOBAL_SCOPE && globals.unbounded()) {
       return ALL_GRANTS;
     }
-    Grant grant = findGrant(scope);
+    Grant grant = findRoutingGrant(scope, globals);
     return grant == null ? NO_GRANT : grant.getIndex();
   }
 
-  private boolean needsSplit(CommandBatch batch) {
+  private boolean needsSplit(CommandBatch batch, GlobalCommands globals) {
     if (local.log().getGrants().getGrants(local.terms().getTerm()).isEmpty()) {
       return false;
     }
-    long firstGrantIndex = findGrantIndex(batch.getScope(0));
+    long firstGrantIndex = findGrantIndex(batch.getScope(0), globals);
     for (int slot = 1; slot < batch.getScopeCount(); slot++) {
-      if (findGrantIndex(batch.getScope(slot)) != firstGrantIndex) {
+      if (findGrantIndex(batch.getScope(slot), globals) != firstGrantIndex) {
         return true;
       }
     }
@@ -231,8 +254,8 @@ final class ProposalRouter {
   }
 
   /** An intent covers a whole batch, so the parts have none. */
-  private List<Proposal> splitProposal(Proposal proposal) {
-    return proposal.batch().split(this::findGrantIndex).stream()
+  private List<Proposal> splitProposal(Proposal proposal, GlobalCommands globals) {
+    return proposal.batch().split(scope -> findGrantIndex(scope, globals)).stream()
         .map(part -> new Proposal(part, null, proposal.hopCount(), proposal.ageMillis()))
         .toList();
   }

@@ -23,9 +23,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Appends, renews and revokes grants for one leadership. */
@@ -36,8 +38,13 @@ public final class Grantor {
   /** Beyond the holder's round trip, the time for which the grant and a proposal may be paced. */
   private static final long ACTIVATION_SLACK_NANOS = 20 * Timeouts.MILLISECOND;
 
-  /** No scope is granted for this long after a global command, as the next would revoke it. */
+  /**
+   * A scope is not granted for this long after a global command has revoked it, as the next would
+   * too.
+   */
   private static final long GLOBAL_COMMAND_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND;
+
+  private static final int MAX_CONTESTED_SCOPE_COUNT = 65_536;
 
   /** How long a leader may wait for the first release of a grant before it is replaced. */
   private static final long RELEASE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
@@ -79,6 +86,10 @@ public final class Grantor {
 
   /** The inactive grants, by index, with the time since this leader first saw them. */
   private final Map<Long, ReplicaContext.Stopwatch> inactiveGrants = new HashMap<>();
+
+  /** The scopes whose grants a split command has revoked, oldest first, with the time since. */
+  private final SequencedMap<Long, ReplicaContext.Stopwatch> contestedScopes =
+      new LinkedHashMap<>();
 
   /** The set of replicas that have been in sync at any time during this leadership. */
   private int replicasSeenInSync = ReplicaSets.EMPTY;
@@ -177,6 +188,37 @@ public final class Grantor {
     return getGrants().isEmpty();
   }
 
+  /**
+   * Returns whether an intent under {@code kept} is enough for commands that touch the scopes of
+   * {@code grantsByScope}. It starts to revoke the active grants of other holders among those.
+   */
+  public boolean admitSplitCommands(Grant kept, Map<Long, Grant> grantsByScope) {
+    boolean admitted = true;
+    boolean revocationStarted = false;
+    for (Map.Entry<Long, Grant> touched : grantsByScope.entrySet()) {
+      Grant grant = touched.getValue();
+      if (grant.isActive() && !grant.sharesIntentsWith(kept)) {
+        contestedScopes.putLast(touched.getKey(), context.startStopwatch());
+        if (contestedScopes.size() > MAX_CONTESTED_SCOPE_COUNT) {
+          contestedScopes.pollFirstEntry();
+        }
+        if (isOpen(grant) && !isRevoking(grant)) {
+          revocationStarted = true;
+          advanceRevocation(grant, ReplicaSets.EMPTY);
+        }
+        admitted &= !isOpen(grant);
+      }
+    }
+    if (revocationStarted) {
+      requestReleases();
+    }
+    return admitted;
+  }
+
+  private boolean isOpen(Grant grant) {
+    return findGrant(replicator.getTerm(), grant.getIndex()) != null;
+  }
+
   /** A later start of a witness releases a grant too, as the one that it names has ended. */
   public void handleRelease(int sender, Message.Release release) {
     for (long index : release.grants()) {
@@ -254,6 +296,10 @@ public final class Grantor {
         || getGrants().size() >= Grant.MAX_OPEN_COUNT) {
       return;
     }
+    while (!contestedScopes.isEmpty()
+        && contestedScopes.firstEntry().getValue().hasElapsed(GLOBAL_COMMAND_BACKOFF_NANOS)) {
+      contestedScopes.pollFirstEntry();
+    }
     GrantTable grants = local.log().getGrants();
     long[] scopes =
         Arrays.stream(request.scopes())
@@ -261,6 +307,7 @@ public final class Grantor {
             .filter(
                 scope ->
                     scope != StateMachine.GLOBAL_SCOPE
+                        && !contestedScopes.containsKey(scope)
                         && grants.findByScope(replicator.getTerm(), scope) == null)
             .limit(Grant.MAX_SCOPE_COUNT)
             .toArray();

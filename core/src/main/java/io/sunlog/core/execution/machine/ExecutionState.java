@@ -239,11 +239,6 @@ public final class ExecutionState {
     return locks;
   }
 
-  /** Returns the stripe of the command at {@code cursor} in {@code batch}. */
-  ScopeLocks.Stripe findStripe(CommandBatch batch, CommandCursor cursor) {
-    return locks.getStripe(findScope(batch, cursor));
-  }
-
   long findScope(CommandBatch batch, CommandCursor cursor) {
     return batch.getScopeCount() > 0
         ? cursor.getScope()
@@ -286,7 +281,8 @@ public final class ExecutionState {
       }
       SessionTable.Execution execution;
       long appliedIndex = ScopeLocks.INCOMPLETE;
-      ScopeLocks.Stripe[] stripes = locks.lockForCommand(scopes[offset]);
+      ScopeLocks.Stripe[] stripes =
+          locks.lockForCommand(scopes[offset], payloads[offset].command());
       try {
         execution = applyCommand(firstIndex + offset, entry.getLogTimeMillis(), payloads[offset]);
         appliedIndex = firstIndex + offset;

@@ -2,9 +2,11 @@ package io.sunlog.core.execution.machine;
 
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -21,6 +23,8 @@ public final class PendingSet {
       return firstId + commands.getCommandCount() - 1;
     }
   }
+
+  private static final long[] NO_SCOPES = {};
 
   private final ArrayDeque<NumberedBatch> indexedBatches = new ArrayDeque<>();
   private final ArrayDeque<NumberedBatch> newBatches = new ArrayDeque<>();
@@ -90,37 +94,68 @@ public final class PendingSet {
   }
 
   private void addCommands(ExecutionState state, NumberedBatch batch) {
+    StateMachine stateMachine = state.getStateMachine();
     for (CommandCursor cursor = batch.commands().openCursor(); cursor.moveToNext(); ) {
-      if (state.findScope(batch.commands(), cursor) == StateMachine.GLOBAL_SCOPE
-          && globalIds.ceiling(batch.firstId()) == null) {
-        globalIds.add(batch.firstId() + cursor.getOrdinal());
-      }
+      long id = batch.firstId() + cursor.getOrdinal();
+      long scope = state.findScope(batch.commands(), cursor);
       byte[] command = cursor.copyCommand();
-      ScopeLocks.Stripe stripe = state.findStripe(batch.commands(), cursor);
-      stripe.acquireLock();
-      try {
-        PendingCommands commands = commandsByStripe[stripe.number];
-        if (commands == null) {
-          commands = state.getStateMachine().createPendingCommands();
-          commandsByStripe[stripe.number] = commands;
+      long[] partScopes = listPartScopes(state, scope, cursor);
+      if (partScopes.length > 0) {
+        List<byte[]> parts = stateMachine.splitCommand(command);
+        for (int index = 0; index < partScopes.length; index++) {
+          addCommand(state, partScopes[index], id, parts.get(index));
         }
-        commands.addCommand(batch.firstId() + cursor.getOrdinal(), command);
-      } finally {
-        stripe.releaseLock();
+        continue;
       }
+      if (scope == StateMachine.GLOBAL_SCOPE && globalIds.ceiling(batch.firstId()) == null) {
+        globalIds.add(id);
+      }
+      addCommand(state, scope, id, command);
+    }
+  }
+
+  private void addCommand(ExecutionState state, long scope, long id, byte[] command) {
+    ScopeLocks.Stripe stripe = state.getLocks().getStripe(scope);
+    stripe.acquireLock();
+    try {
+      PendingCommands commands = commandsByStripe[stripe.number];
+      if (commands == null) {
+        commands = state.getStateMachine().createPendingCommands();
+        commandsByStripe[stripe.number] = commands;
+      }
+      commands.addCommand(id, command);
+    } finally {
+      stripe.releaseLock();
     }
   }
 
   private void removeCommands(ExecutionState state, NumberedBatch batch) {
     for (CommandCursor cursor = batch.commands().openCursor(); cursor.moveToNext(); ) {
-      ScopeLocks.Stripe stripe = state.findStripe(batch.commands(), cursor);
-      stripe.acquireLock();
-      try {
-        Objects.requireNonNull(commandsByStripe[stripe.number])
-            .removeCommand(batch.firstId() + cursor.getOrdinal());
-      } finally {
-        stripe.releaseLock();
+      long id = batch.firstId() + cursor.getOrdinal();
+      long scope = state.findScope(batch.commands(), cursor);
+      long[] partScopes = listPartScopes(state, scope, cursor);
+      if (partScopes.length == 0) {
+        removeCommand(state, scope, id);
+      }
+      for (long partScope : partScopes) {
+        removeCommand(state, partScope, id);
       }
     }
+  }
+
+  private void removeCommand(ExecutionState state, long scope, long id) {
+    ScopeLocks.Stripe stripe = state.getLocks().getStripe(scope);
+    stripe.acquireLock();
+    try {
+      Objects.requireNonNull(commandsByStripe[stripe.number]).removeCommand(id);
+    } finally {
+      stripe.releaseLock();
+    }
+  }
+
+  private static long[] listPartScopes(ExecutionState state, long scope, CommandCursor cursor) {
+    return scope == StateMachine.GLOBAL_SCOPE
+        ? SplitScopes.listScopes(state.getStateMachine(), cursor.copyCommand())
+        : NO_SCOPES;
   }
 }

@@ -1,5 +1,6 @@
 package io.sunlog.core.execution.machine;
 
+import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
@@ -9,7 +10,7 @@ final class ScopeLocks {
   /** The {@link Stripe#lastIndex} of a stripe whose last command has thrown an exception. */
   static final long INCOMPLETE = -1;
 
-  private static final int CONCURRENT_STRIPE_COUNT = 64;
+  private static final int CONCURRENT_STRIPE_COUNT = Long.SIZE;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /**
@@ -56,10 +57,12 @@ final class ScopeLocks {
     }
   }
 
+  private final StateMachine stateMachine;
   private final Stripe[] stripes;
   private final Stripe[][] singleStripes;
 
   ScopeLocks(StateMachine stateMachine) {
+    this.stateMachine = stateMachine;
     stripes = new Stripe[stateMachine.supportsConcurrentQueries() ? CONCURRENT_STRIPE_COUNT : 1];
     Arrays.setAll(stripes, Stripe::new);
     singleStripes =
@@ -70,14 +73,32 @@ final class ScopeLocks {
     return stripes.length;
   }
 
-  /** Locks all stripes whose queries a command of {@code scope} can affect, and returns them. */
-  Stripe[] lockForCommand(long scope) {
+  /** Locks all stripes whose queries {@code command} can affect, and returns them. */
+  Stripe[] lockForCommand(long scope, byte[] command) {
     Stripe[] locked =
-        scope == StateMachine.GLOBAL_SCOPE ? stripes : singleStripes[getStripe(scope).number];
+        scope == StateMachine.GLOBAL_SCOPE
+            ? findStripes(SplitScopes.listScopes(stateMachine, command))
+            : singleStripes[getStripe(scope).number];
     for (Stripe stripe : locked) {
       stripe.acquireLock();
     }
     return locked;
+  }
+
+  /** Only one thread holds several locks at once, so their order is arbitrary. */
+  private Stripe[] findStripes(long[] scopes) {
+    if (scopes.length == 0) {
+      return stripes;
+    }
+    long numberBits = 0;
+    for (long scope : scopes) {
+      numberBits |= 1L << getStripe(scope).number;
+    }
+    Stripe[] found = new Stripe[Long.bitCount(numberBits)];
+    for (int index = 0; numberBits != 0; numberBits &= numberBits - 1) {
+      found[index++] = stripes[Long.numberOfTrailingZeros(numberBits)];
+    }
+    return found;
   }
 
   /** Unlocks the stripes of the command at {@code index}, which may be {@link #INCOMPLETE}. */

@@ -65,6 +65,13 @@ public final class Grant {
     return entry.holderStreamsId();
   }
 
+  /** Returns whether the holder of {@code other} has the same pending intents as this one's. */
+  public boolean sharesIntentsWith(Grant other) {
+    return getHolder() == other.getHolder()
+        && getBootId(getHolder()) == other.getBootId(getHolder())
+        && getHolderStreamsId() == other.getHolderStreamsId();
+  }
+
   public boolean isLeased() {
     return entry.leased();
   }

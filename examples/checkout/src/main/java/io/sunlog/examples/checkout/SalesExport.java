@@ -2,10 +2,12 @@ package io.sunlog.examples.checkout;
 
 import static java.util.stream.Collectors.joining;
 
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.SeatDirectory;
 import io.sunlog.client.SunlogClient;
@@ -36,11 +38,15 @@ final class SalesExport {
   void readFeed(SunlogClient client, String eventId, long firstIndex, long lastIndex)
       throws InterruptedException {
     var request = ReadLogRequest.newBuilder().setEvent(eventId).setFrom(firstIndex);
+    request.setFeedVersion(FeedEntries.LATEST_VERSION);
     try (ChangeFeed feed = client.openChangeFeed(request.build())) {
       while (feed.getNextIndex() <= lastIndex) {
         for (LogEntry entry : feed.pollEntries(Duration.ofMillis(100))) {
-          if (entry.getIndex() <= lastIndex && entry.getWrite().getResult().getReason().isEmpty()) {
-            addWrite(entry, entry.getWrite().getRequest(), entry.getWrite().getResult());
+          for (WriteEntry write : FeedEntries.listAppliedWrites(entry)) {
+            if (entry.getIndex() <= lastIndex
+                && FeedEntries.getEventId(write.getRequest()).equals(eventId)) {
+              addWrite(entry, write.getRequest(), write.getResult());
+            }
           }
         }
       }

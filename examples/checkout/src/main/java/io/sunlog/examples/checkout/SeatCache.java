@@ -1,10 +1,12 @@
 package io.sunlog.examples.checkout;
 
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
@@ -18,14 +20,16 @@ import java.util.stream.IntStream;
  * cache.
  */
 final class SeatCache implements AutoCloseable {
+  private final String eventId;
   private final StringBuilder states;
   private final ChangeFeed feed;
 
   SeatCache(SunlogClient client, String eventId) {
+    this.eventId = eventId;
     Result<SeatRange> range = client.getInventory().getSeatRange(eventId, 0, 100_000);
     states = new StringBuilder(range.getValueOrThrow().getStates());
     var changes = ReadLogRequest.newBuilder().setEvent(eventId).setFrom(range.getIndex() + 1);
-    feed = client.openChangeFeed(changes.build());
+    feed = client.openChangeFeed(changes.setFeedVersion(FeedEntries.LATEST_VERSION).build());
   }
 
   /** Returns a letter for each seat, as {@code GetSeatRange} does. */
@@ -43,8 +47,10 @@ final class SeatCache implements AutoCloseable {
             .getExpiry()
             .getExpiredHoldsList()
             .forEach(hold -> setStates(hold.getSeatsList(), 'f'));
-        if (entry.hasWrite() && entry.getWrite().getResult().getReason().isEmpty()) {
-          applyWrite(entry.getWrite().getRequest(), entry.getWrite().getResult());
+        for (WriteEntry write : FeedEntries.listAppliedWrites(entry)) {
+          if (FeedEntries.getEventId(write.getRequest()).equals(eventId)) {
+            applyWrite(write.getRequest(), write.getResult());
+          }
         }
       }
     }
