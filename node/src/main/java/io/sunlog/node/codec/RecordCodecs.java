@@ -2,20 +2,16 @@ package io.sunlog.node.codec;
 
 import static io.sunlog.node.codec.WireReader.checkRange;
 
-import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Wire;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * components in order. A nullable one follows a boolean, and an array or a list its size.
  */
 final class RecordCodecs {
-  private record Field(MethodHandle accessor, boolean nullable, ValueCodec<?> codec) {}
-
   private final Map<Class<?>, ValueCodec<?>> codecsByType = new HashMap<>();
 
   /** Uses {@code codec} for its type in the codecs that are derived afterwards. */
@@ -74,62 +68,31 @@ final class RecordCodecs {
     if (!type.isRecord()) {
       throw new IllegalArgumentException(type + " is no record, and has no codec");
     }
-    MethodHandles.Lookup lookup = MethodHandles.publicLookup();
-    MethodType unary = MethodType.genericMethodType(1);
-    RecordComponent[] components = type.getRecordComponents();
-    Field[] fields = new Field[components.length];
-    for (int index = 0; index < fields.length; index++) {
-      RecordComponent component = components[index];
-      fields[index] =
-          new Field(
-              lookup.unreflect(component.getAccessor()).asType(unary),
-              component.getAnnotatedType().isAnnotationPresent(Nullable.class),
-              deriveValue(component.getGenericType(), component));
+    List<Object> fieldCodecs = new ArrayList<>();
+    for (RecordComponent component : type.getRecordComponents()) {
+      if (component.getType().isPrimitive()) {
+        fieldCodecs.add(NumberCodec.deriveCodec(component.getType(), component));
+      } else {
+        ValueCodec<?> codec = deriveValue(component.getGenericType(), component);
+        boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+        fieldCodecs.add(nullable ? deriveNullable(codec) : codec);
+      }
     }
-    Class<?>[] types =
-        Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-    MethodHandle constructor =
-        lookup
-            .unreflectConstructor(type.getConstructor(types))
-            .asSpreader(Object[].class, fields.length)
-            .asType(unary);
+    return CodecCompiler.compileCodec(type, fieldCodecs);
+  }
+
+  @SuppressWarnings("NullAway") // Only the generated classes call this codec.
+  private static ValueCodec<Object> deriveNullable(ValueCodec<?> present) {
     return new ValueCodec<>(
-        type,
-        (value, writer) -> writeFields(fields, value, writer),
+        Object.class,
+        (value, writer) -> {
+          writer.writeBoolean(value != null);
+          if (value != null) {
+            present.writeValue(value, writer);
+          }
+        },
         (reader, replicaCount) ->
-            type.cast(invokeHandle(constructor, readFields(fields, reader, replicaCount))));
-  }
-
-  private static void writeFields(Field[] fields, Object record, WireWriter writer) {
-    for (Field field : fields) {
-      Object value = invokeHandle(field.accessor, record);
-      if (field.nullable) {
-        writer.writeBoolean(value != null);
-      }
-      if (!field.nullable || value != null) {
-        field.codec.writeValue(value, writer);
-      }
-    }
-  }
-
-  private static Object[] readFields(Field[] fields, WireReader reader, int replicaCount) {
-    Object[] values = new Object[fields.length];
-    for (int index = 0; index < fields.length; index++) {
-      if (!fields[index].nullable || reader.readBoolean("presence")) {
-        values[index] = fields[index].codec.readValue(reader, replicaCount);
-      }
-    }
-    return values;
-  }
-
-  private static Object invokeHandle(MethodHandle handle, Object argument) {
-    try {
-      return (Object) handle.invokeExact(argument);
-    } catch (RuntimeException | Error unchecked) {
-      throw unchecked;
-    } catch (Throwable checked) {
-      throw new IllegalStateException(handle + " threw a checked exception", checked);
-    }
+            reader.readBoolean("presence") ? present.readValue(reader, replicaCount) : null);
   }
 
   /** {@code type} is that of {@code component}, or of its elements. */
@@ -146,18 +109,14 @@ final class RecordCodecs {
     }
     Class<?> raw = (Class<?>) type;
     if (raw == long.class || raw == Long.class) {
-      return deriveLong(component, Long.MIN_VALUE, Long.MAX_VALUE);
+      NumberCodec number = NumberCodec.deriveCodec(raw, component);
+      return new ValueCodec<>(Long.class, number::writeNumber, number::readNumber);
     } else if (raw == int.class) {
-      ValueCodec<Long> wide = deriveLong(component, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      NumberCodec number = NumberCodec.deriveCodec(raw, component);
       return new ValueCodec<>(
           Integer.class,
-          (value, writer) -> wide.writeValue((long) value, writer),
-          (reader, replicaCount) -> wide.readValue(reader, replicaCount).intValue());
-    } else if (raw == boolean.class) {
-      return new ValueCodec<>(
-          Boolean.class,
-          (value, writer) -> writer.writeBoolean(value),
-          (reader, _) -> reader.readBoolean(name));
+          (value, writer) -> number.writeNumber(value, writer),
+          (reader, replicaCount) -> (int) number.readNumber(reader, replicaCount));
     } else if (raw == byte[].class) {
       Wire.Size size = component.getType() == raw ? component.getAnnotation(Wire.Size.class) : null;
       int maxBytes = size == null ? Integer.MAX_VALUE : size.max();
@@ -180,44 +139,6 @@ final class RecordCodecs {
     return raw.isArray()
         ? deriveArray(raw, deriveValue(raw.componentType(), component), component)
         : getCodec(raw);
-  }
-
-  private static ValueCodec<Long> deriveLong(
-      RecordComponent component, long typeMin, long typeMax) {
-    String name = component.getName();
-    if (component.isAnnotationPresent(Wire.Fixed.class)) {
-      return new ValueCodec<>(
-          Long.class,
-          (value, writer) -> writer.writeFixedLong(value),
-          (reader, _) -> reader.readFixedLong(name));
-    }
-    Wire.Range range = component.getAnnotation(Wire.Range.class);
-    Wire.ReplicaIndex replica = component.getAnnotation(Wire.ReplicaIndex.class);
-    if (replica != null) {
-      return deriveBounded(name, replica.optional() ? -1 : 0, replicaCount -> replicaCount - 1L);
-    } else if (component.isAnnotationPresent(Wire.ReplicaSet.class)) {
-      return deriveBounded(name, 0, ReplicaSets::ofAll);
-    } else if (range != null) {
-      long max = Math.min(range.max(), typeMax);
-      return deriveBounded(name, range.min(), _ -> max);
-    }
-    return deriveBounded(
-        name, component.isAnnotationPresent(Wire.Signed.class) ? typeMin : 0, _ -> typeMax);
-  }
-
-  private static ValueCodec<Long> deriveBounded(
-      String name, long min, IntToLongFunction maxByReplicaCount) {
-    return new ValueCodec<>(
-        Long.class,
-        min < 0
-            ? (value, writer) -> writer.writeSigned(value)
-            : (value, writer) -> writer.writeVarLong(value),
-        (reader, replicaCount) ->
-            checkRange(
-                name,
-                min < 0 ? reader.readSignedLong(name) : reader.readVarLong(name),
-                min,
-                maxByReplicaCount.applyAsLong(replicaCount)));
   }
 
   private static <T> ValueCodec<T> deriveArray(
