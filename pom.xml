@@ -24,6 +24,7 @@
     <module>api</module>
     <module>client</module>
     <module>server</module>
+    <module>client-ts</module>
     <module>checker</module>
     <module>simulator</module>
     <module>bench</module>

@@ -11,6 +11,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <descriptor.directory>${project.build.directory}/generated-resources/protobuf</descriptor.directory>
   </properties>
 
   <dependencies>
@@ -29,6 +30,11 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>${descriptor.directory}</directory>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>
@@ -39,6 +45,9 @@
           <!-- The class of a removed message would no longer compile. -->
           <cleanOutputDirectories>true</cleanOutputDirectories>
           <incrementalCompilation>false</incrementalCompilation>
+          <!-- The generated classes lack the comments, which the OpenAPI document needs. -->
+          <outputDescriptorFile>${descriptor.directory}/sunlog-descriptors.binpb</outputDescriptorFile>
+          <outputDescriptorIncludeSourceInfo>true</outputDescriptorIncludeSourceInfo>
           <sourceDirectories>
             <sourceDirectory>${project.basedir}/src/main/proto</sourceDirectory>
           </sourceDirectories>

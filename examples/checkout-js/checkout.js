@@ -1,13 +1,18 @@
-import { hasSessionEnded } from './client.js';
+import { getOrThrow, hasSessionEnded, SunlogError } from '@sunlog/client';
 
 const HOLD_SEQUENCE = 1;
 const PURCHASE_SEQUENCE = 2;
 const RELEASE_SEQUENCE = 3;
 const FAILED = 'failed: ';
 const MISSING = 'missing: ';
+const PURCHASE_OPERATIONS = ['purchase_hold', 'create_order'];
 
 /** A cart that no rerun can complete. */
 export class InvalidCartError extends Error {}
+
+function requireDecision(response) {
+  if (response.outcome !== 'ok' && response.outcome !== 'rejected') throw new SunlogError(response);
+}
 
 /**
  * Holds seats, charges a card and purchases the hold. After a crash or an exception, run it again
@@ -21,6 +26,7 @@ export class InvalidCartError extends Error {}
  */
 export async function completeCheckout({ client, store, payments, cart, reportStep }) {
   const { eventId, buyer } = cart;
+  const owner = { event_id: eventId, buyer };
   requireSameEventAndBuyer();
   // A saved result does not skip buySeats, because the cluster may have lost its order since.
   const result = await buySeats();
@@ -69,9 +75,8 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     const approved = await payments.chargeCard(cart.id, cart.card);
     await reportStep(`charge ${approved ? 'approved' : 'declined'}`);
     if (!approved) {
-      const request = { clientId, sequence: RELEASE_SEQUENCE, eventId, buyer, holdId };
       // The outcome does not matter: a hold that is not released expires.
-      await client.callMethod('ReleaseHold', request).catch(() => {});
+      await client.releaseHold({ client_id: clientId, sequence: RELEASE_SEQUENCE, ...owner, hold_id: holdId });
       return `${FAILED}card_declined`;
     }
     const orderId = store.findValue(`${cart.id}.failure`) ?? (await purchaseHold(clientId, holdId));
@@ -85,11 +90,7 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     await releaseHold(holdId);
     // A second restore, from a newer backup, can contain the order that the first one lost.
     const order = await findOrder();
-    if (order) {
-      const identity = { clientId: await createClientId(), sequence: 1 };
-      const response = await client.callMethod('RefundOrder', { ...identity, eventId, buyer, orderId: order.orderId });
-      if (response.outcome !== 'OUTCOME_OK') throw new Error(`RefundOrder: ${response.reason}`);
-    }
+    if (order) getOrThrow(await client.refundOrder({ ...owner, order_id: order.order_id }));
     await payments.refundCharge(cart.id);
     await reportStep('refund completed');
     return savedFailure;
@@ -97,41 +98,43 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
 
   /** Ensures that no session, such as a payment webhook's, can purchase the hold any more. */
   async function releaseHold(holdId) {
-    const identity = { clientId: await createClientId(), sequence: 1 };
-    const response = await client.callMethod('ReleaseHold', { ...identity, eventId, buyer, holdId });
-    if (hasSessionEnded(response)) throw new Error(`ReleaseHold: ${response.reason}`);
+    requireDecision(await client.releaseHold({ ...owner, hold_id: holdId }));
   }
 
   async function createClientId() {
-    return (await client.callMethod('CreateClient', {})).client.clientId;
+    return getOrThrow(await client.createClient()).client_id;
   }
 
   async function holdSeats(clientId) {
-    const request = { clientId, sequence: HOLD_SEQUENCE, eventId, buyer, count: cart.seatCount };
-    const response = await client.callMethod('CreateHold', request);
+    const request = { client_id: clientId, sequence: HOLD_SEQUENCE, ...owner, count: cart.seatCount };
+    const response = await client.createHold(request);
     // If the session has ended, a hold may exist, but no card was charged for it, and it expires.
-    return response.holdResult?.holdId ?? FAILED + response.reason;
+    if (!hasSessionEnded(response)) requireDecision(response);
+    return response.hold_id ?? FAILED + response.reason;
   }
 
   async function purchaseHold(clientId, holdId) {
-    const request = { clientId, sequence: PURCHASE_SEQUENCE, eventId, buyer, holdId };
-    // An unknown outcome throws. A refund would be wrong: the purchase may still commit.
-    const response = await client.callMethod('PurchaseHold', { ...request, paymentReference: cart.id });
-    // Another session, such as a payment webhook's, may have purchased the hold for this payment.
-    if (response.order?.paymentReference === cart.id) return response.order.orderId;
-    if (!hasSessionEnded(response)) return response.orderResult?.orderId ?? FAILED + response.reason;
+    const request = { client_id: clientId, sequence: PURCHASE_SEQUENCE, ...owner, hold_id: holdId };
+    const response = await client.purchaseHold({ ...request, payment_reference: cart.id });
+    if (!hasSessionEnded(response)) {
+      // An unknown outcome throws. A refund would be wrong: the purchase may still commit.
+      requireDecision(response);
+      // Another session, such as a payment webhook's, may have purchased the hold for this payment.
+      const purchased = response.outcome === 'ok' || response.payment_reference === cart.id;
+      return purchased ? response.order_id : FAILED + response.reason;
+    }
     // Without the hold no purchase can succeed, so a look-up is conclusive.
     await releaseHold(holdId);
-    return (await findOrder())?.orderId ?? classifyAbsentOrder(FAILED + response.reason);
+    return (await findOrder())?.order_id ?? classifyAbsentOrder(FAILED + response.reason);
   }
 
   /** Returns `failure`, unless the checkout has completed and the shop may have refunded or deleted its order. */
   async function classifyAbsentOrder(failure) {
     const orderId = readSavedResults().at(-1) ?? failure;
     if (orderId.startsWith(FAILED)) return failure;
-    const { logPage } = await client.callMethod('ReadLog', { from: parseIndex(orderId), limit: 1 });
-    if (logPage.lostAfter !== undefined || hasRecovery(logPage)) return classifyLostOrder(orderId, failure);
-    return logPage.entries.length > 0 ? orderId : MISSING + orderId;
+    const page = await readLog({ from: parseIndex(orderId), limit: 1 });
+    if (page.lost_after !== undefined || hasRecovery(page)) return classifyLostOrder(orderId, failure);
+    return page.entries.length > 0 ? orderId : MISSING + orderId;
   }
 
   /**
@@ -144,34 +147,39 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     let lastIndex = Infinity;
     let isComplete = true;
     while (from <= lastIndex) {
-      const { outcome, index, logPage } = await client.callMethod('ReadLog', { from, event: eventId });
-      for (const { write } of logPage.entries) {
-        const purchase = write?.request?.purchaseHold ?? write?.request?.createOrder;
-        if (write?.result.orderResult && purchase?.buyer === buyer && purchase.paymentReference === cart.id) {
-          return write.result.orderResult.orderId;
+      const page = await readLog({ from, event: eventId });
+      for (const { write } of page.entries) {
+        const purchased = write?.result.outcome === 'ok' && PURCHASE_OPERATIONS.includes(write.request.operation);
+        if (purchased && write.request.buyer === buyer && write.request.payment_reference === cart.id) {
+          return write.result.order_id;
         }
       }
-      from = Number(logPage.nextIndex);
-      if (outcome === 'OUTCOME_OK') lastIndex = Math.min(lastIndex, Number(index));
-      else isComplete &&= hasRecovery(logPage) || Number(logPage.lostThrough) + 1 === from;
+      from = page.next_index;
+      if (page.outcome === 'ok') lastIndex = Math.min(lastIndex, page.index);
+      else isComplete &&= hasRecovery(page) || page.lost_through + 1 === from;
     }
     return isComplete ? failure : MISSING + lostOrderId;
   }
 
-  function hasRecovery(logPage) {
-    return logPage.entries.some((entry) => entry.recovery);
+  /** Returns a page, or the report of a gap. */
+  async function readLog(request) {
+    const page = await client.readLog(request);
+    return page.entries ? page : getOrThrow(page);
+  }
+
+  function hasRecovery(page) {
+    return page.entries.some((entry) => entry.recovery);
   }
 
   async function findOrder() {
-    let pageToken = '';
+    let pageToken;
     do {
-      const response = await client.callMethod('ListOrders', { eventId, buyer, pageToken });
+      const response = await client.listOrders({ ...owner, page_token: pageToken });
       if (response.reason === 'event_not_found') break;
-      const page = response.orderPage;
-      if (!page) throw new Error(`ListOrders: ${response.reason}`);
-      const order = page.orders.find((candidate) => candidate.paymentReference === cart.id);
+      const page = getOrThrow(response);
+      const order = page.orders.find((candidate) => candidate.payment_reference === cart.id);
       if (order) return order;
-      pageToken = page.nextPageToken;
+      pageToken = page.next_page_token;
     } while (pageToken);
     return undefined;
   }

@@ -1,11 +1,13 @@
+import { readFileSync } from 'node:fs';
 import path from 'node:path';
 import readline from 'node:readline';
+import { SunlogClient } from '@sunlog/client';
 import { completeCheckout, InvalidCartError } from './checkout.js';
-import { Client } from './client.js';
 import { PaymentProvider } from './payment-provider.js';
 import { Store } from './store.js';
 
 const USAGE = `usage: node main.js ENDPOINTS DIRECTORY CHECKOUT_ID EVENT BUYER SEAT_COUNT CARD [--step]
+ENDPOINTS are HTTP addresses, such as http://127.0.0.1:7002, separated by commas.
 CHECKOUT_ID has letters, digits, _ and -. SEAT_COUNT is from 1 to 999.
 --step waits for Enter after each step.`;
 
@@ -19,10 +21,16 @@ if (values.length !== (stepping ? 8 : 7) || !/^[\w-]+$/.test(id) || !/^[1-9]\d{0
 
 const input = stepping ? readline.createInterface({ input: process.stdin, terminal: false }) : null;
 const inputLines = input?.[Symbol.asyncIterator]();
-const client = new Client(endpoints.split(','), {
-  caFile: process.env.SUNLOG_CA_FILE,
-  tokenFile: process.env.SUNLOG_TOKEN_FILE,
-});
+const [ca, token] = [process.env.SUNLOG_CA_FILE, process.env.SUNLOG_TOKEN_FILE].map((file) =>
+  file ? readFileSync(file, 'utf8') : undefined,
+);
+let client;
+try {
+  client = new SunlogClient({ endpoints: endpoints.split(','), ca, token });
+} catch (error) {
+  console.error(`invalid argument: ${error.message}`);
+  process.exit(2);
+}
 try {
   // Node.js replaces undecodable bytes of an argument with U+FFFD, which would name another buyer.
   const undecoded = values.find((value) => value.includes('\uFFFD'));

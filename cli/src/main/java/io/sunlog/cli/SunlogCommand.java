@@ -122,6 +122,7 @@ public final class SunlogCommand {
             ClusterCommand.class,
             DemoCommand.class,
             InitCommand.class,
+            OpenApiCommand.class,
             ServeCommand.class,
             GatewayCommand.class,
             SimulateCommand.class,

@@ -18,7 +18,7 @@ final class HttpRoutes {
   private static final int MAX_QUERY_PARAMETERS = 1024;
 
   /** A segment that starts with a colon names the request field that it sets. */
-  private static final List<Route> ROUTES =
+  static final List<Route> ROUTES =
       List.of(
           createRoute("GET /v1/events/:event_id/seats/:seat", Request.GET_SEAT_FIELD_NUMBER),
           createRoute("GET /v1/events/:event_id/seats", Request.GET_SEAT_RANGE_FIELD_NUMBER),
@@ -67,7 +67,7 @@ final class HttpRoutes {
           createRoute("POST /v1/admin/policy", Request.SET_POLICY_FIELD_NUMBER),
           createRoute("POST /v1/admin/recover", Request.RECOVER_FIELD_NUMBER));
 
-  private record Route(HttpMethod method, List<String> segments, FieldDescriptor operation) {
+  record Route(HttpMethod method, List<String> segments, FieldDescriptor operation) {
     boolean matchesPath(String[] path) {
       if (path.length != segments.size()) {
         return false;

@@ -37,6 +37,7 @@ public final class HttpServer implements AutoCloseable {
             security,
             new BrowserGuard(address, security.corsOrigins()),
             new Cors(security.corsOrigins()));
+    Map<String, HttpResource> allResources = OpenApiDocument.addResource(resources);
     io.netty.channel.ChannelFactory<ServerChannel> channelFactory = network::createServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -60,7 +61,7 @@ public final class HttpServer implements AutoCloseable {
                             new MeteredRequestDecoder(connection),
                             new HttpConnection(
                                 service,
-                                resources,
+                                allResources,
                                 accessControl,
                                 network.getConnectionLimiter(),
                                 connection,

@@ -131,11 +131,14 @@ public final class JsonResponseWriter {
     } else if (field.type != FieldDescriptor.Type.STRING || message.readLength(offset) > 0) {
       json.writeFieldName(field.name);
       writeValue(json, message, field, offset);
-    } else if (hasType(message, ReplicaStatus.getDescriptor())
-        || hasType(message, Policy.getDescriptor())) {
+    } else if (isEmptyStringNull(message.schema.descriptor)) {
       json.writeFieldName(field.name);
       json.writeNull();
     }
+  }
+
+  static boolean isEmptyStringNull(Descriptor type) {
+    return type.equals(ReplicaStatus.getDescriptor()) || type.equals(Policy.getDescriptor());
   }
 
   private static void writeElements(JsonGenerator json, MessageView message, Field field)

@@ -50,10 +50,9 @@ abstract class CheckoutContract {
   private static final String BUYER = "ada";
 
   @TempDir private static Path directory;
-  private static TestServer server;
+  static TestServer server;
   static SunlogClient client;
   private static Inventory inventory;
-  static String endpoint;
   private static int clusterCount;
 
   /** The id of both the test's event and its checkout. */
@@ -65,6 +64,9 @@ abstract class CheckoutContract {
   private final List<TestServer> peers = new ArrayList<>();
 
   abstract List<String> getCommand();
+
+  /** Returns the argument ENDPOINTS: {@code silentEndpoints}, and then the server's. */
+  abstract String formatEndpoints(String silentEndpoints);
 
   @BeforeAll
   static void startFirstServer() throws IOException {
@@ -82,8 +84,7 @@ abstract class CheckoutContract {
 
   private static void startServer(NodeConfiguration configuration) throws IOException {
     server = TestServer.startServer(configuration);
-    endpoint = server.endpoint();
-    client = SunlogClient.connect(endpoint);
+    client = SunlogClient.connect(server.endpoint());
     inventory = client.getInventory();
   }
 
@@ -112,7 +113,7 @@ abstract class CheckoutContract {
     String script = "LC_ALL=C exec \"$@\" \"$(printf 'Jos\\351')\" 2 visa";
     List<String> command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
     command.addAll(getCommand());
-    command.addAll(List.of(endpoint, directory.toString(), id, id));
+    command.addAll(List.of(formatEndpoints(""), directory.toString(), id, id));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
     assertThat(process.getInputStream()).asString(UTF_8).contains("character encoding");
@@ -636,7 +637,14 @@ abstract class CheckoutContract {
     List<String> command = new ArrayList<>(getCommand());
     command.addAll(
         List.of(
-            silentEndpoints + endpoint, directory.toString(), id, id, buyer, "2", card, "--step"));
+            formatEndpoints(silentEndpoints),
+            directory.toString(),
+            id,
+            id,
+            buyer,
+            "2",
+            card,
+            "--step"));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     List<String> lines = new ArrayList<>();
     try {

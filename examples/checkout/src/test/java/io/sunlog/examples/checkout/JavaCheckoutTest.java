@@ -5,6 +5,11 @@ import java.util.List;
 
 class JavaCheckoutTest extends CheckoutContract {
   @Override
+  String formatEndpoints(String silentEndpoints) {
+    return silentEndpoints + server.endpoint();
+  }
+
+  @Override
   List<String> getCommand() {
     return List.of(
         Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -1,0 +1,113 @@
+import { Endpoint, type Credentials, type Exchange } from './endpoint.js';
+import type { HttpRequest } from './http-request.js';
+import { createUnknown, describeFailure, type Envelope } from './results.js';
+
+const FAILOVER_DELAY_MS = 1_000;
+const ATTEMPT_TIMEOUT_MS = 8_000;
+const MIN_BACKOFF_MS = 20;
+const MAX_BACKOFF_MS = 1_000;
+
+export const CLIENT_CLOSED = createUnknown('client_closed', 'close() was called');
+
+export interface Delivery {
+  response: Envelope;
+  /** Whether an attempt other than the one that got `response` may take effect. */
+  hasOtherAttempts: boolean;
+}
+
+/** Returns the delay before a retry, which doubles with `failureCount`, and has jitter. */
+export function computeBackoffMs(failureCount: number): number {
+  return Math.min(MIN_BACKOFF_MS * 2 ** (failureCount - 1), MAX_BACKOFF_MS) * (1 + Math.random());
+}
+
+/** Sends each request to the first endpoint that works, and retries it while its outcome is unknown. */
+export class Router {
+  readonly #endpoints: Endpoint[];
+  readonly #closeListeners = new Set<() => void>();
+  #isClosed = false;
+
+  constructor(urls: readonly string[], credentials: Credentials) {
+    if (!Array.isArray(urls) || urls.length === 0) {
+      throw new TypeError(`endpoints must be an array of at least one URL, but is ${JSON.stringify(urls)}`);
+    }
+    this.#endpoints = urls.map((url) => new Endpoint(url, credentials));
+  }
+
+  get isClosed(): boolean {
+    return this.#isClosed;
+  }
+
+  /** Returns the endpoints in the caller's order, with the suspected ones last. */
+  rankEndpoints(): Endpoint[] {
+    this.#endpoints.forEach((endpoint) => endpoint.probeIfDue());
+    return this.#endpoints.toSorted((first, second) => Number(first.isSuspected) - Number(second.isSuspected));
+  }
+
+  /**
+   * Resends `request` unchanged, each time to the next endpoint. It does not wait for a silent
+   * endpoint, but still takes its response: a copy of a write is harmless.
+   */
+  deliverRequest(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
+    if (this.#isClosed) return Promise.resolve({ response: CLIENT_CLOSED, hasOtherAttempts: false });
+    const endpoints = this.rankEndpoints();
+    const attempts = new Map<Endpoint, Exchange<Envelope> & { startMs: number }>();
+    let nextIndex = 0;
+    let attemptCount = 0;
+    let failureCount = 0;
+    let lastFailure: Envelope | undefined;
+    let retryTimer: NodeJS.Timeout | undefined;
+
+    return new Promise((resolve) => {
+      const finishCall = (response: Envelope) => {
+        clearTimeout(retryTimer);
+        clearTimeout(deadlineTimer);
+        this.#closeListeners.delete(abandonCall);
+        attempts.forEach((attempt) => attempt.cancel());
+        attempts.clear();
+        resolve({ response, hasOtherAttempts: attemptCount > 1 });
+      };
+      const abandonCall = () => finishCall(CLIENT_CLOSED);
+      const expireCall = () => {
+        const cause = lastFailure ? `; the last attempt failed with ${describeFailure(lastFailure)}` : '';
+        attempts.forEach((_, endpoint) => endpoint.markSuspected());
+        finishCall(createUnknown('timeout', `no result within timeoutMs${cause}`));
+      };
+      const scheduleAttempt = (delayMs: number) => {
+        clearTimeout(retryTimer);
+        retryTimer = setTimeout(startAttempt, delayMs);
+      };
+      const handleResponse = (endpoint: Endpoint, response: Envelope) => {
+        if (!attempts.delete(endpoint)) return;
+        if (response.outcome !== 'unknown' || response.reason === 'session_expired') return finishCall(response);
+        if (response.reason !== 'overloaded') endpoint.markSuspected();
+        lastFailure = response;
+        scheduleAttempt(computeBackoffMs(++failureCount));
+      };
+      const startAttempt = () => {
+        const nowMs = performance.now();
+        for (const [endpoint, { startMs, cancel }] of attempts) {
+          if (nowMs - startMs > FAILOVER_DELAY_MS / 2) endpoint.markSuspected();
+          if (nowMs - startMs > ATTEMPT_TIMEOUT_MS) cancel();
+        }
+        scheduleAttempt(FAILOVER_DELAY_MS);
+        if (attempts.size === endpoints.length) return;
+        let endpoint: Endpoint;
+        do endpoint = endpoints[nextIndex++ % endpoints.length]!;
+        while (attempts.has(endpoint));
+        const exchange = endpoint.sendRequest(request);
+        attempts.set(endpoint, { ...exchange, startMs: nowMs });
+        attemptCount++;
+        void exchange.response.then((response) => handleResponse(endpoint, response));
+      };
+      const deadlineTimer = setTimeout(expireCall, Math.max(0, deadlineMs - performance.now()));
+      this.#closeListeners.add(abandonCall);
+      startAttempt();
+    });
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#closeListeners.forEach((listener) => listener());
+    this.#endpoints.forEach((endpoint) => endpoint.close());
+  }
+}

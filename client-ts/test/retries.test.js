@@ -1,0 +1,142 @@
+// The client against scripted servers.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import http from 'node:http';
+import { json } from 'node:stream/consumers';
+import { test } from 'node:test';
+import { SeatStates, SunlogClient } from '@sunlog/client';
+import { createRange, waitUntil } from './support.js';
+
+const OK = { outcome: 'ok', index: 1 };
+const NO_LEADER = { outcome: 'unknown', reason: 'no_leader' };
+const RECORD = { data: 'eA==' };
+
+/** `respond` gets each request but those for a client id, and returns its response or nothing. */
+async function startServer(context, respond) {
+  let clientCount = 0;
+  const requests = [];
+  const server = http.createServer(async (message, response) => {
+    if (message.url === '/v1/clients') return response.end(JSON.stringify({ ...OK, client_id: `c${++clientCount}` }));
+    const request = { url: message.url, ...(message.method === 'POST' && (await json(message))) };
+    requests.push(request);
+    const body = await respond(request, response);
+    if (body) response.end(JSON.stringify(body));
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  context.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${server.address().port}`, requests };
+}
+
+function createClient(context, servers, options) {
+  const client = new SunlogClient({ endpoints: servers.map(({ url }) => url), ...options });
+  context.after(() => client.close());
+  return client;
+}
+
+test('a write leaves a silent endpoint unchanged, and requests return once it is ready', async (context) => {
+  let isSilent = true;
+  const first = await startServer(context, () => !isSilent && { ...OK, index: 2 });
+  const second = await startServer(context, () => OK);
+  const client = createClient(context, [first, second]);
+
+  assert.deepEqual(await client.appendRecord(RECORD), OK);
+  assert.deepEqual(second.requests, first.requests);
+  isSilent = false;
+  await waitUntil(async () => (await client.listEvents()).index === 2);
+  assert.equal(first.requests[1].url, '/readyz');
+});
+
+test('a refusal after an attempt with an unknown outcome is unknown, and a resend keeps the identity', async (context) => {
+  const forbidden = { outcome: 'invalid', reason: 'forbidden' };
+  const responses = [NO_LEADER, forbidden, forbidden, OK, forbidden];
+  const server = await startServer(context, ({ url }) => (url === '/readyz' ? OK : responses.shift()));
+  const client = createClient(context, [server]);
+
+  const unknown = JSON.parse(JSON.stringify(await client.appendRecord(RECORD)));
+  assert.deepEqual([unknown.outcome, unknown.reason], ['unknown', 'unconfirmed']);
+  assert.equal((await client.resendWrite(unknown)).outcome, 'unknown');
+  assert.deepEqual(await client.resendWrite(unknown), OK);
+  assert.deepEqual(await client.appendRecord(RECORD), forbidden);
+  assert.deepEqual(server.requests.flatMap(({ sequence }) => sequence ?? []), [1, 1, 1, 1, 2]);
+});
+
+test('only later writes take a new client id after session_expired', async (context) => {
+  const server = await startServer(context, ({ client_id }) => (client_id === 'c1' ? { outcome: 'unknown', reason: 'session_expired' } : OK));
+  const client = createClient(context, [server]);
+
+  assert.equal((await client.appendRecord(RECORD)).reason, 'session_expired');
+  assert.deepEqual(await client.appendRecord(RECORD), OK);
+  assert.deepEqual(server.requests.map(({ client_id, sequence }) => [client_id, sequence]), [['c1', 1], ['c2', 1]]);
+});
+
+test('pending writes span at most 1,024 sequences', async (context) => {
+  const blockedResponses = [];
+  let isBlocked = true;
+  const server = await startServer(context, ({ sequence }, response) => (sequence === 1 && isBlocked ? void blockedResponses.push(response) : OK));
+  const client = createClient(context, [server], { maxConcurrentRequests: 16, timeoutMs: 60_000 });
+
+  const writes = createRange(1_030).map(() => client.appendRecord(RECORD));
+  await Promise.all(writes.slice(1, 1_024));
+  await client.listEvents();
+  assert.equal(Math.max(...server.requests.flatMap(({ sequence }) => sequence ?? [])), 1_024);
+  isBlocked = false;
+  blockedResponses.forEach((response) => response.end(JSON.stringify(OK)));
+  assert.deepEqual(await Promise.all(writes), writes.map(() => OK));
+});
+
+test('a timeout names the last failure, and close ends pending calls', async (context) => {
+  const server = await startServer(context, ({ url }, response) => void (url === '/v1/events' && response.writeHead(502).end('<html>')));
+  assert.match((await createClient(context, [server], { timeoutMs: 1_000 }).listEvents()).message, /HTTP 502/);
+
+  const client = createClient(context, [server]);
+  const write = client.appendRecord(RECORD);
+  await waitUntil(() => server.requests.some(({ sequence }) => sequence === 1));
+  client.close();
+  const { reason, request } = await write;
+  assert.deepEqual([reason, request], ['client_closed', { ...RECORD, client_id: 'c1', sequence: 1 }]);
+});
+
+test('a value that JSON or a URL would alter is invalid, and names its field', async (context) => {
+  const server = await startServer(context, () => OK);
+  const client = createClient(context, [server]);
+
+  assert.match((await client.createHold({ event_id: 'gala', buyer: 'ada', ttl_s: NaN })).message, /^ttl_s .* NaN/);
+  assert.match((await client.listOrders({ event_id: 'gala', buyer: '\ud800' })).message, /^buyer must be a Unicode/);
+  assert.match((await client.listOrders({ event_id: 'gala', buyer: null })).message, /^buyer .* null/);
+  assert.match((await client.getEvent({})).message, /^event_id is required/);
+  assert.deepEqual(server.requests, []);
+  assert.throws(() => new SunlogClient({ endpoints: ['localhost:7001'] }), /'localhost:7001'/);
+  assert.throws(() => new SunlogClient({ endpoints: [server.url], token: 'secret' }), /a token needs https/);
+});
+
+test('the feed passes an empty page, and throws at a gap', async (context) => {
+  const responses = [
+    { ...OK, index: 9, entries: [], next_index: 5 },
+    { outcome: 'invalid', reason: 'log_compacted', entries: [], next_index: 8 },
+  ];
+  const server = await startServer(context, () => responses.shift());
+  const feed = createClient(context, [server]).followLog({ from: 1, event: 'gala' });
+
+  assert.equal((await feed.next()).value.next_index, 5);
+  await assert.rejects(feed.next(), ({ response }) => response.reason === 'log_compacted' && response.next_index === 8);
+  assert.match(server.requests[1].url, /from=5&event=gala/);
+});
+
+test('the seat stream drops an incomplete index, and resumes from the last complete one', async (context) => {
+  const held = 'event: change\ndata: {"index":6,"seats":[0],"state":"held"}\n\n';
+  const sold = 'event: change\nid: 6-a\ndata: {"index":6,"seats":[1],"state":"sold"}\n\n';
+  const end = 'event: end\ndata: {"outcome":"rejected","reason":"event_not_found"}\n\n';
+  const first = await startServer(context, (_, response) => void response.end(`event: snapshot\nid: 5-a\ndata: {"index":5,"states":"ff"}\n\n${held}`));
+  const second = await startServer(context, (_, response) => void response.end(held + sold + end));
+  const seats = new SeatStates();
+  const history = [];
+
+  await assert.rejects(async () => {
+    for await (const update of createClient(context, [first, second]).followSeats('gala')) {
+      seats.applyUpdate(update);
+      history.push(`${update.type} ${seats.getStates()} ${seats.isCurrent}`);
+    }
+  }, /event_not_found/);
+  assert.deepEqual(history, ['snapshot ff true', 'interrupted ff false', 'changes hs true', 'resumed hs true']);
+  assert.match(second.requests[0].url, /resume_token=5-a$/);
+});
