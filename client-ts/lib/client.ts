@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Credentials } from './endpoint.js';
-import { ROUTES } from './generated/routes.js';
+import { FEED_VERSION, ROUTES } from './generated/routes.js';
 import { copyFields, encodeRequest, type Fields } from './http-request.js';
 import { createUnknown, describeFailure, getOrThrow, type Envelope } from './results.js';
 import { Router } from './router.js';
@@ -99,6 +99,7 @@ export class SunlogClient {
     let request: Fields;
     try {
       request = copyFields(callerFields);
+      if (operation === 'readLog') request.feed_version ??= FEED_VERSION;
       encodeRequest(route, request);
     } catch (error) {
       return { outcome: 'invalid', reason: 'invalid_argument', message: (error as Error).message };

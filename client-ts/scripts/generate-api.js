@@ -24,5 +24,10 @@ for (const [path, methods] of Object.entries(document.paths)) {
 }
 
 mkdirSync('lib/generated', { recursive: true });
-writeFileSync('lib/generated/routes.ts', `export const ROUTES = ${JSON.stringify(routes, null, 2)} as const;\n`);
+writeFileSync(
+  'lib/generated/routes.ts',
+  `export const FEED_VERSION = ${document.info['x-feed-version']};
+export const ROUTES = ${JSON.stringify(routes, null, 2)} as const;
+`,
+);
 writeFileSync('lib/generated/schema.ts', astToString(await generateTypes(document)));

@@ -9,6 +9,7 @@ if (purchase.outcome === 'ok') purchase.seats satisfies number[];
 if (purchase.outcome === 'rejected') purchase.order_id satisfies string | undefined;
 getOrThrow(await client.createClient()).client_id satisfies string;
 getOrThrow(await client.getSeat({ event_id: 'gala', seat: 0 })).state satisfies 'free' | 'held' | 'sold' | 'blocked';
+await client.executeTransaction({ writes: [{ operation: 'create_order', event_id: 'gala', buyer: 'ada', count: 1 }] });
 
 for await (const { entries } of client.followLog({ from: 1, event: 'gala' })) {
   const request = entries[0].write?.request;

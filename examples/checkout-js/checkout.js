@@ -1,4 +1,4 @@
-import { getOrThrow, hasSessionEnded, SunlogError } from '@sunlog/client';
+import { getOrThrow, hasSessionEnded, listAppliedWrites, SunlogError } from '@sunlog/client';
 
 const HOLD_SEQUENCE = 1;
 const PURCHASE_SEQUENCE = 2;
@@ -148,11 +148,9 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     let isComplete = true;
     while (from <= lastIndex) {
       const page = await readLog({ from, event: eventId });
-      for (const { write } of page.entries) {
-        const purchased = write?.result.outcome === 'ok' && PURCHASE_OPERATIONS.includes(write.request.operation);
-        if (purchased && write.request.buyer === buyer && write.request.payment_reference === cart.id) {
-          return write.result.order_id;
-        }
+      for (const { request, result } of page.entries.flatMap(listAppliedWrites)) {
+        const purchased = PURCHASE_OPERATIONS.includes(request.operation) && request.event_id === eventId;
+        if (purchased && request.buyer === buyer && request.payment_reference === cart.id) return result.order_id;
       }
       from = page.next_index;
       if (page.outcome === 'ok') lastIndex = Math.min(lastIndex, page.index);
@@ -164,7 +162,7 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   /** Returns a page, or the report of a gap. */
   async function readLog(request) {
     const page = await client.readLog(request);
-    return page.entries ? page : getOrThrow(page);
+    return ['log_compacted', 'entries_lost'].includes(page.reason) ? page : getOrThrow(page);
   }
 
   function hasRecovery(page) {

@@ -13,6 +13,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.server.http.HttpResource.Content;
 import java.util.ArrayList;
@@ -97,6 +98,7 @@ public final class OpenApiDocument {
         .putObject("info")
         .put("title", "sunlog")
         .put("version", "v1")
+        .put("x-feed-version", FeedEntries.LATEST_VERSION)
         .put("description", DESCRIPTION);
     // A local cluster takes no token.
     document.putArray("security").add(OpenApiSchemas.createObject()).addObject().putArray("token");

@@ -183,6 +183,7 @@ final class OpenApiSchemas {
     addDescription(schema, "The response to a write. Its operation decides which fields it has.");
     addResponseFields(schema, true, "outcome");
     addResponseFields(schema, false, "reason", "message", "index");
+    addOneofCases(schema, Response.getDescriptor());
     ObjectNode properties = schema.withObjectProperty("properties");
     listWrites().stream()
         .map(FieldDescriptor::getMessageType)
@@ -231,10 +232,7 @@ final class OpenApiSchemas {
 
   /** With {@code isComplete}, the fields that the server always writes are required. */
   private void addResultFields(ObjectNode schema, Descriptor type, boolean isComplete) {
-    for (OneofDescriptor oneof : type.getRealOneofs()) {
-      List<String> cases = oneof.getFields().stream().map(FieldDescriptor::getName).toList();
-      addProperty(schema, oneof.getName(), describeConstants(cases), false);
-    }
+    addOneofCases(schema, type);
     for (FieldDescriptor field : type.getFields()) {
       ObjectNode property = describeField(field);
       boolean omitted = false;
@@ -248,6 +246,13 @@ final class OpenApiSchemas {
       }
       addProperty(
           schema, field.getName(), property, isComplete && !field.hasPresence() && !omitted);
+    }
+  }
+
+  private static void addOneofCases(ObjectNode schema, Descriptor type) {
+    for (OneofDescriptor oneof : type.getRealOneofs()) {
+      List<String> cases = oneof.getFields().stream().map(FieldDescriptor::getName).toList();
+      addProperty(schema, oneof.getName(), describeConstants(cases), false);
     }
   }
 
