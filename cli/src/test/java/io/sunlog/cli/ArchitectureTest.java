@@ -131,7 +131,7 @@ class ArchitectureTest {
                         target(
                             nameMatching(
                                 "get(Command|Query)(Scope|Version)|getVersion|moveCommand"
-                                    + "|estimateCommandNanos")))))
+                                    + "|estimateCommandNanos|splitCommand")))))
         .orShould()
         .dependOnClassesThat()
         .areAssignableTo(PendingCommands.class)
