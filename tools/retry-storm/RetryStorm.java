@@ -1,5 +1,7 @@
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Outcome;
@@ -10,6 +12,9 @@ import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Session;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.Transport;
+import io.sunlog.client.security.Credentials;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -21,9 +26,11 @@ import java.util.stream.Stream;
 
 /**
  * Open-loop callers with a deadline, which retry without backoff for 3 s. Prints each second's
- * answers. The Java client's transports send 20% writes; "stub" is a plain gRPC stub that reads.
+ * answers. The Java client's transports send 20% writes; "stub" is a plain gRPC stub that reads,
+ * "frames" a cheaper imitation of it without TLS, and "pool" a plain HTTP caller that reads, and
+ * closes a connection at a timeout. With SUNLOG_TOKEN_FILE and SUNLOG_CA_FILE they use TLS.
  *
- * <p>Usage: RetryStorm stream|grpc|http|stub HOST:PORT DEADLINE_MS RATExSECONDS...
+ * <p>Usage: RetryStorm stream|grpc|http|stub|frames|pool HOST:PORT DEADLINE_MS RATExSECONDS...
  */
 public final class RetryStorm {
   private static final long CALLER_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -39,9 +46,12 @@ public final class RetryStorm {
   public static void main(String[] arguments) throws Exception {
     Duration deadline = Duration.ofMillis(Long.parseLong(arguments[2]));
     Sender sender =
-        arguments[0].equals("stub")
-            ? createStubSender(arguments[1], deadline)
-            : createClientSender(arguments[0], arguments[1], deadline);
+        switch (arguments[0]) {
+          case "stub" -> createStubSender(arguments[1], deadline);
+          case "frames" -> new FrameStub(arguments[1], deadline, READ.toByteArray())::sendRead;
+          case "pool" -> new HttpPool(arguments[1], deadline, readCredentials())::sendRead;
+          default -> createClientSender(arguments[0], arguments[1], deadline);
+        };
     var failed = new ConcurrentLinkedQueue<Caller>();
     AtomicLong answeredCount = new AtomicLong();
     AtomicLong pendingCount = new AtomicLong();
@@ -89,13 +99,21 @@ public final class RetryStorm {
     System.exit(0);
   }
 
+  private static Credentials readCredentials() throws IOException {
+    String tokenFile = System.getenv("SUNLOG_TOKEN_FILE");
+    return tokenFile == null
+        ? null
+        : Credentials.readFiles(Path.of(System.getenv("SUNLOG_CA_FILE")), Path.of(tokenFile));
+  }
+
   private static Sender createClientSender(String transport, String endpoint, Duration deadline)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     SunlogClient client =
         SunlogClient.connect(
             new ClientOptions(List.of(endpoint))
                 .setTransport(Transport.valueOf(transport.toUpperCase(Locale.ROOT)))
                 .setMaxInFlightRequests(MAX_CALLER_COUNT)
+                .setCredentials(readCredentials())
                 .setTimeout(deadline));
     client.waitUntilReady(Duration.ofSeconds(30));
     List<Session> sessions = Stream.generate(client::createSession).limit(501).toList();
@@ -111,10 +129,20 @@ public final class RetryStorm {
                 (_, response) -> callback.accept(isAnswer(response)));
   }
 
-  private static Sender createStubSender(String endpoint, Duration deadline) {
-    var stub =
-        SunlogGrpc.newStub(
-            NettyChannelBuilder.forTarget(endpoint).usePlaintext().directExecutor().build());
+  private static Sender createStubSender(String endpoint, Duration deadline) throws IOException {
+    var builder = NettyChannelBuilder.forTarget(endpoint).directExecutor();
+    Credentials credentials = readCredentials();
+    if (credentials == null) {
+      builder.usePlaintext();
+    } else {
+      Metadata headers = new Metadata();
+      headers.put(
+          Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER),
+          credentials.getAuthorization());
+      builder.sslContext(credentials.getGrpcContext());
+      builder.intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+    }
+    var stub = SunlogGrpc.newStub(builder.build());
     return (_, callback) ->
         stub.withDeadlineAfter(deadline.toNanos(), TimeUnit.NANOSECONDS)
             .getSeat(

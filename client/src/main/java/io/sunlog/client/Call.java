@@ -97,6 +97,19 @@ final class Call {
     return (write && !ChangeFields.isChange(request)) || ClockFields.isInventoryRead(request);
   }
 
+  /** Returns whether the caller of a forwarded request has left or passed its deadline. */
+  boolean isAbandoned() {
+    return callback instanceof ForwardingCallback forwarding
+        && (forwarding.isCancelled() || forwarding.getRemainingNanos() <= 0);
+  }
+
+  /** Returns the time until the deadline of a forwarded request, or else the largest value. */
+  long getCallerTimeoutNanos() {
+    return callback instanceof ForwardingCallback forwarding
+        ? forwarding.getRemainingNanos()
+        : Long.MAX_VALUE;
+  }
+
   boolean mayBeUploading(long nowNanos) {
     return nowNanos - attemptStartNanos < uploadTimeoutNanos;
   }

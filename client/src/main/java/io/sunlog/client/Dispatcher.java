@@ -36,6 +36,8 @@ final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Response CLOSED =
       Responses.createUnknown("client_closed", "the client is closed");
+  private static final Response ABANDONED =
+      Responses.createUnknown("timeout", "the caller has left or passed its deadline");
   private static final Response BACKLOGGED =
       Responses.createUnknown(Responses.OVERLOADED, "the replica is not accepting more requests");
 
@@ -218,6 +220,10 @@ final class Dispatcher {
 
   /** Starts the next attempt of {@code call}, or holds it until a gateway is reachable. */
   void sendCall(Call call) {
+    if (call.isAbandoned()) {
+      completeCall(call, ABANDONED);
+      return;
+    }
     int routingKey = call.sequencer == null ? nextRoutingKey++ : call.sequencer.routingKey;
     Gateway gateway =
         call.pinnedGateway == null ? router.selectGateway(call, routingKey) : call.pinnedGateway;
@@ -225,21 +231,43 @@ final class Dispatcher {
       unroutedCalls.add(call);
       return;
     }
+    boolean refused =
+        call.pinnedGateway == null && call.needsCredit() && !admitAttempt(gateway, routingKey);
+    if (refused) {
+      for (Gateway neighbor : router.getNearest()) {
+        if (!neighbor.equals(gateway) && admitAttempt(neighbor, routingKey)) {
+          gateway = neighbor;
+          refused = false;
+          break;
+        }
+      }
+    }
     if (call.attemptCount++ == 0) {
       retryBudget.recordCall();
     }
     call.attemptStartNanos = recentTimeNanos;
     call.lastProgressNanos = recentTimeNanos;
     call.lastGateway = gateway;
-    Link link = gateway.getLink(routingKey / router.getSpreadCount());
-    if (call.pinnedGateway == null
-        && call.needsCredit()
-        && (!gateway.admitAttempt()
-            || link.getSendDelayNanos(recentTimeNanos) > MAX_SEND_DELAY_NANOS)) {
+    if (refused) {
       finishAttempt(call, BACKLOGGED);
     } else {
-      link.sendAttempt(call);
+      selectLink(gateway, routingKey).sendAttempt(call);
     }
+  }
+
+  private boolean admitAttempt(Gateway gateway, int routingKey) {
+    return gateway.admitAttempt()
+        && selectLink(gateway, routingKey).getSendDelayNanos(recentTimeNanos)
+            <= MAX_SEND_DELAY_NANOS;
+  }
+
+  private Link selectLink(Gateway gateway, int routingKey) {
+    return gateway.getLink(routingKey / router.getSpreadCount());
+  }
+
+  /** Ends {@code call}, whose attempt was dropped unsent, after the event loop's present task. */
+  void abandonCall(Call call) {
+    loop.execute(() -> completeCall(call, ABANDONED));
   }
 
   /** Ends the present attempt of {@code call} with {@code response}. */

@@ -203,11 +203,8 @@ final class Gateway {
       if (uploadProbe == null) {
         uploadProbe = new UploadProbe(dispatcher, endpoint, this::extendUploads);
       }
-      // Over HTTP, a replica refuses the padding before it has arrived.
       uploadProbe.sendProbeIfDue(
-          nowNanos,
-          connectionFactory.transport() != Transport.HTTP
-              && link.hasSilentUpload(nowNanos - UploadProbe.MEASUREMENT_DELAY_NANOS));
+          nowNanos, link.hasSilentUpload(nowNanos - UploadProbe.MEASUREMENT_DELAY_NANOS));
     }
   }
 

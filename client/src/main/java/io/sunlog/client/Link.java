@@ -410,9 +410,14 @@ final class Link implements Connection.Listener {
 
   @Override
   public boolean isPending(long requestId) {
+    Call call = attempts.findCall(requestId);
+    if (call != null && call.isAbandoned()) {
+      dispatcher.abandonCall(call);
+      return false;
+    }
     return requestId == probeRequestId
         || (requestId == silenceProbeRequestId && hasPendingSilenceProbe())
-        || attempts.findCall(requestId) != null
+        || call != null
         || hedgedUploads.containsKey(requestId);
   }
 
@@ -423,7 +428,11 @@ final class Link implements Connection.Listener {
       return 0;
     }
     long remainingNanos =
-        dispatcher.getTimeoutNanos() - call.usedTimeoutNanos - (getTimeNanos() - call.startNanos);
+        Math.min(
+            dispatcher.getTimeoutNanos()
+                - call.usedTimeoutNanos
+                - (getTimeNanos() - call.startNanos),
+            call.getCallerTimeoutNanos());
     return remainingNanos >= REPLICA_TIMEOUT_NANOS
         ? 0
         : (int) Math.max(0, NANOSECONDS.toMillis(remainingNanos)) + 1;

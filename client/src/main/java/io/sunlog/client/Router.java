@@ -204,6 +204,11 @@ final class Router {
         .orElse(null);
   }
 
+  /** Returns the gateways over which new calls are spread. */
+  List<Gateway> getNearest() {
+    return nearest;
+  }
+
   /** Returns the number of gateways over which new calls are spread, at least 1. */
   int getSpreadCount() {
     return Math.max(1, nearest.size());

@@ -40,6 +40,10 @@ public final class SeatStream implements AutoCloseable {
   private StreamSeatsRequest request;
   private long index;
   private @Nullable Attempt attempt;
+
+  /** Stays open until its successor responds, so that the replica keeps the event's history. */
+  private @Nullable Attempt replacedAttempt;
+
   private volatile boolean current;
   private volatile boolean closed;
 
@@ -87,6 +91,29 @@ public final class SeatStream implements AutoCloseable {
     }
   }
 
+  /**
+   * Requests an update that covers every write acknowledged before this call, without the wait for
+   * a heartbeat. It opens a new connection, and does nothing while the stream is not current.
+   */
+  public void requestUpdate() {
+    if (!loop.isShuttingDown()) {
+      loop.execute(
+          () -> {
+            if (isCurrent() && attempt != null && replacedAttempt == null) {
+              replacedAttempt = attempt;
+              attempt = new Attempt(attempt.endpoint);
+            }
+          });
+    }
+  }
+
+  private void closeReplacedAttempt() {
+    if (replacedAttempt != null) {
+      replacedAttempt.connection.close();
+      replacedAttempt = null;
+    }
+  }
+
   void startAttempt() {
     loop.execute(this::checkAttempt);
   }
@@ -117,6 +144,7 @@ public final class SeatStream implements AutoCloseable {
 
   private void closeAttempt() {
     current = false;
+    closeReplacedAttempt();
     if (attempt != null) {
       attempt.connection.close();
       attempt = null;
@@ -174,6 +202,7 @@ public final class SeatStream implements AutoCloseable {
         index = response.getIndex();
       }
       current = true;
+      closeReplacedAttempt();
       failedEndpoints.clear();
       SeatUpdate update =
           response.getSeatUpdate().toBuilder().setResumeToken(request.getResumeToken()).build();

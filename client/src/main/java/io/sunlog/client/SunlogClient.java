@@ -155,7 +155,8 @@ public final class SunlogClient implements AutoCloseable {
   /**
    * Submits another caller's request with this client's routing and retries, but in no session. A
    * write keeps its client id and sequence, even if they are missing. An invalid outcome describes
-   * only this submission, so the caller must account for its own earlier ones.
+   * only this submission, so the caller must account for its own earlier ones. A {@link
+   * ForwardingCallback} passes on the other caller's deadline and cancellation.
    */
   public void forwardRequest(Request request, ResponseCallback callback) {
     dispatcher.submitCall(new Call(request, callback));

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three healthy replicas behind links of 1 MB/s, on which probes wait behind a large message. */
 class LargeMessageTest extends ClientFixture {
@@ -175,7 +174,6 @@ class LargeMessageTest extends ClientFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-73", withExceptions = AssertionError.class)
   void httpUploadOnAConnectionThatFallsSilentSucceedsWithinTenSeconds() {
     SimulatedClient client = startUploadOnFailingConnection(Transport.HTTP);
 

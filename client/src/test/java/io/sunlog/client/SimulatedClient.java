@@ -92,6 +92,10 @@ final class SimulatedClient {
             (sent, response) -> completions.add(new Completion(response, nowMillis - startMillis)));
   }
 
+  void forwardRequest(Request request, ResponseCallback callback) {
+    dispatcher.submitCall(new Call(request, callback));
+  }
+
   int countAttempts() {
     return replicas.stream().mapToInt(replica -> replica.attemptCount).sum();
   }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The socket of an overloaded replica holds a plain stub's calls, then their cancellations, then a
@@ -49,7 +48,6 @@ class ExpiredUnaryCallTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-170", withExceptions = AssertionError.class)
   void callsThatWereCancelledInTheSocketAreNotSubmitted() throws Exception {
     for (int streamId : sendBacklog()) {
       client.cancelCall(streamId);

@@ -31,13 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** A replica whose outcomes the test chooses. Its feed is compacted up to index 10. */
 final class ManualNode implements SunlogNode {
-  record Submission(Request request, Consumer<Outcome> callback) {}
+  record Submission(Request request, Consumer<Outcome> callback, BooleanSupplier abandoned) {}
 
   final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
   volatile boolean hasCredit = true;
@@ -49,7 +50,7 @@ final class ManualNode implements SunlogNode {
 
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
-    submissions.add(new Submission(request, callback));
+    submissions.add(new Submission(request, callback, () -> false));
   }
 
   @Override
@@ -72,9 +73,11 @@ final class ManualNode implements SunlogNode {
 
       @Override
       public void submitRequest(Request request, OutcomeListener listener, long requestId) {
-        submit(
-            request,
-            outcome -> eventLoop.execute(() -> listener.handleOutcome(requestId, 0, outcome)));
+        submissions.add(
+            new Submission(
+                request,
+                outcome -> eventLoop.execute(() -> listener.handleOutcome(requestId, 0, outcome)),
+                listener::isAbandoned));
       }
     };
   }

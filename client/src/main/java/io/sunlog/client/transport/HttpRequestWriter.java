@@ -62,8 +62,12 @@ final class HttpRequestWriter {
     if (credentials != null) {
       head.append("\r\nauthorization: ").append(credentials.getAuthorization());
     }
-    byte[] body = hasBody ? encodeBody(fields) : EMPTY_BODY;
-    if (hasBody) {
+    // Unknown fields pad a probe of the uplink. A replica reads them, and then refuses the request.
+    byte[] body =
+        hasBody
+            ? encodeBody(fields)
+            : request.hasGetStatus() ? message.getUnknownFields().toByteArray() : EMPTY_BODY;
+    if (body.length > 0) {
       head.append("\r\ncontent-type: application/json\r\ncontent-length: ").append(body.length);
     }
     byte[] headBytes = head.append("\r\n\r\n").toString().getBytes(UTF_8);

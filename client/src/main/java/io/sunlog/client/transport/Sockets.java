@@ -10,7 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioIoHandle;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.sunlog.api.v1.Response;
@@ -112,7 +112,7 @@ public final class Sockets {
   }
 
   static Class<? extends SocketChannel> getChannelType(EventLoop loop) {
-    return loop instanceof IoEventLoop ioLoop && ioLoop.isIoType(NioIoHandler.class)
+    return loop instanceof IoEventLoop ioLoop && ioLoop.isCompatible(NioIoHandle.class)
         ? NioSocketChannel.class
         : EpollSocketChannel.class;
   }

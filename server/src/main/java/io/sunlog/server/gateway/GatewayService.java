@@ -1,12 +1,14 @@
 package io.sunlog.server.gateway;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.ClientOptions;
+import io.sunlog.client.ForwardingCallback;
 import io.sunlog.client.ReplicaView;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.server.monitoring.GatewayMetrics;
@@ -22,18 +24,25 @@ import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.Responses;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Executes API requests at the replicas, through one client that batches and retries them. */
+/** Executes API requests at the replicas, through clients that batch and retry them. */
 public final class GatewayService
     implements ApiService, GatewayMetrics.Source, StreamHub.FailureRecorder, AutoCloseable {
+  /** Carries the streams, on a thread of its own. */
   private final SunlogClient client;
+
+  /** Each event loop forwards its own requests, so that none changes its thread. */
+  private final Map<Executor, SunlogClient> clientsByLoop = new HashMap<>();
+
   private final ClientNetwork network;
   private final StreamHub streams;
   private final String gatewayId;
@@ -47,36 +56,54 @@ public final class GatewayService
     }
     this.network = network;
     client = SunlogClient.connect(upstream);
+    for (EventExecutor loop : network.getEventLoops()) {
+      clientsByLoop.put(loop, SunlogClient.connect(upstream.setEventLoopGroup((EventLoop) loop)));
+    }
     streams = new StreamHub(new UpstreamSource(client), network, this);
   }
 
   @Override
   public RequestExecutor createHandler(ResponseSink sink, MemoryAccount account) {
-    EventLoop loop = (EventLoop) network.getCurrentEventLoop();
+    SunlogClient upstream =
+        Objects.requireNonNull(clientsByLoop.get(network.getCurrentEventLoop()));
     PollPacer.LoopCounter counter = network.getCurrentLoopCounter();
     return new RequestForwarder(
-        (request, callback) -> forwardRequest(request, loop, counter, callback),
+        (request, callback) -> forwardRequest(request, upstream, counter, callback),
         this::recordOverload,
         sink,
         account);
   }
 
   private void forwardRequest(
-      Request request, EventLoop loop, PollPacer.LoopCounter counter, Consumer<Response> callback) {
+      Request request,
+      SunlogClient upstream,
+      PollPacer.LoopCounter counter,
+      ForwardingCallback callback) {
     if (request.hasGetStatus()) {
-      callback.accept(createStatus());
+      callback.onResponse(request, createStatus());
       return;
     }
     counter.recordRequest();
-    client.forwardRequest(
+    upstream.forwardRequest(
         request,
-        (_, response) ->
-            loop.execute(
-                () -> {
-                  counter.recordReply();
-                  recordOutcome(response.getOutcome());
-                  callback.accept(response);
-                }));
+        new ForwardingCallback() {
+          @Override
+          public void onResponse(Request forwarded, Response response) {
+            counter.recordReply();
+            recordOutcome(response.getOutcome());
+            callback.onResponse(forwarded, response);
+          }
+
+          @Override
+          public long getRemainingNanos() {
+            return callback.getRemainingNanos();
+          }
+
+          @Override
+          public boolean isCancelled() {
+            return callback.isCancelled();
+          }
+        });
   }
 
   /** Returns the nearest replica's latest status, so that clients' probes cause no request. */
@@ -149,11 +176,12 @@ public final class GatewayService
 
   @Override
   public int getInFlightCount() {
-    return client.getInFlightCount();
+    return clientsByLoop.values().stream().mapToInt(SunlogClient::getInFlightCount).sum();
   }
 
   @Override
   public void close() {
+    clientsByLoop.values().forEach(SunlogClient::close);
     client.close();
   }
 }

@@ -51,6 +51,13 @@ final class UpstreamSeats implements SeatStream.Listener, StreamSource.Subscript
   }
 
   @Override
+  public synchronized void requestIndex() {
+    if (stream != null) {
+      stream.requestUpdate();
+    }
+  }
+
+  @Override
   public void onUpdate(long index, SeatUpdate update) {
     if (update.getStates().isEmpty()) {
       listener.applyChanges(update.getChangesList(), index);

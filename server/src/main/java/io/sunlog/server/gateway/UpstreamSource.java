@@ -77,7 +77,7 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
       }
     } catch (InterruptedException cancelled) {
       Thread.currentThread().interrupt();
-    } catch (SunlogException failure) {
+    } catch (SunlogException | IllegalStateException failure) {
       // The followers reconnect, and read any gap from a replica.
       listener.endStreams(
           Responses.createUnknown(Responses.TIMEOUT, String.valueOf(failure.getMessage())).build());

@@ -20,10 +20,10 @@ final class CallInput {
   private static final int HEADER_OVERHEAD_BYTES = 64;
 
   /** A message starts with its compression flag and its length. */
-  private static final int PREFIX_BYTES = 1 + Integer.BYTES;
+  static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   /** A longer message needs several frames, so its memory is reserved in advance. */
-  private static final int MAX_UNRESERVED_BYTES = 16 << 10;
+  static final int MAX_UNRESERVED_BYTES = 16 << 10;
 
   private final MemoryAccount.Charge callCharge;
   private final MemoryAccount.Charge frameCharge;

@@ -20,14 +20,18 @@ import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.sunlog.server.network.ClientConnection;
-import io.sunlog.server.network.ConnectionLimiter;
+import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.security.Authenticator;
+import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.service.ApiService;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Charges what gRPC buffers for one connection to its account. gRPC's own API shows neither an
- * incomplete message nor the unsent bytes, so this sees the HTTP/2 frames before gRPC does.
+ * incomplete message nor the unsent bytes, so this sees the HTTP/2 frames before gRPC does. It
+ * passes those of unary calls to {@link UnaryCalls} instead.
  */
 final class GrpcConnection extends Http2FrameListenerDecorator {
   private static final Attributes.Key<GrpcConnection> KEY = Attributes.Key.create("connection");
@@ -35,15 +39,20 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
   private final ClientConnection client;
   private final Http2Connection streams;
   private final Http2Connection.PropertyKey inputKey;
+  private final Http2Connection.PropertyKey unaryKey;
+  private final UnaryCalls unaryCalls;
 
   /** The input of the call that is starting. The server's direct executor starts it at once. */
   private @Nullable CallInput startingInput;
 
-  private GrpcConnection(ClientConnection client, Http2ConnectionHandler handler) {
+  private GrpcConnection(
+      ClientConnection client, Http2ConnectionHandler handler, UnaryCalls unaryCalls) {
     super(handler.decoder().frameListener());
     this.client = client;
     streams = handler.connection();
+    this.unaryCalls = unaryCalls;
     inputKey = streams.newKey();
+    unaryKey = streams.newKey();
     streams.addListener(
         new Http2ConnectionAdapter() {
           @Override
@@ -52,29 +61,42 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
             if (input != null) {
               input.releaseMemory();
             }
+            UnaryCall call = stream.getProperty(unaryKey);
+            if (call != null) {
+              call.releaseMemory();
+            }
           }
         });
     handler.decoder().frameListener(this);
     client.meterDecoder(handler);
     Channel channel = client.getChannel();
     channel.config().setAllocator(new FrameAllocator(channel.alloc()));
-    channel.pipeline().addLast(new OutputMeter(client.getAccount().createTransferCharge()));
+    channel
+        .pipeline()
+        .addLast(new OutputMeter(client.getAccount().createTransferCharge()), unaryCalls);
   }
 
   /** Returns the filter that attaches an instance to each connection, before its first call. */
-  static ServerTransportFilter createFilter(ConnectionLimiter limiter) {
+  static ServerTransportFilter createFilter(
+      ApiService service, ClientNetwork network, ClientSecurity security) {
     return new ServerTransportFilter() {
       @Override
       public Attributes transportReady(Attributes attributes) {
         ClientConnection client =
-            limiter.findConnection(
-                attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-                attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+            network
+                .getConnectionLimiter()
+                .findConnection(
+                    attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                    attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
         if (client == null) {
           return attributes;
         }
         var handler = client.getChannel().pipeline().get(Http2ConnectionHandler.class);
-        return attributes.toBuilder().set(KEY, new GrpcConnection(client, handler)).build();
+        var unaryCalls =
+            new UnaryCalls(service, network, new Authenticator(security), client, handler);
+        return attributes.toBuilder()
+            .set(KEY, new GrpcConnection(client, handler, unaryCalls))
+            .build();
       }
     };
   }
@@ -104,6 +126,9 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
       boolean endOfStream)
       throws Http2Exception {
     Http2Stream stream = streams.stream(streamId);
+    if (stream.getProperty(inputKey) == null && readUnaryHeaders(stream, headers, endOfStream)) {
+      return;
+    }
     if (stream.getProperty(inputKey) == null) {
       startingInput =
           new CallInput(
@@ -120,13 +145,37 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     }
   }
 
+  /** Returns false if {@code headers} start another kind of call. */
+  private boolean readUnaryHeaders(Http2Stream stream, Http2Headers headers, boolean endOfStream) {
+    UnaryCall call = stream.getProperty(unaryKey);
+    // A stream that was refused has sent its headers.
+    if (call == null && !stream.isHeadersSent()) {
+      UnaryMethod method = UnaryMethod.findMethod(headers);
+      if (method == null) {
+        return false;
+      }
+      call = unaryCalls.startCall(stream, method, headers);
+    }
+    if (call != null) {
+      stream.setProperty(unaryKey, call);
+      call.readFrame(Unpooled.EMPTY_BUFFER, endOfStream);
+    }
+    return true;
+  }
+
   @Override
   public int onDataRead(
       ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
       throws Http2Exception {
-    CallInput input = streams.stream(streamId).getProperty(inputKey);
+    int frameBytes = data.readableBytes() + padding;
+    Http2Stream stream = streams.stream(streamId);
+    UnaryCall call = stream.getProperty(unaryKey);
+    if (call != null) {
+      call.readFrame(data, endOfStream);
+    }
+    CallInput input = stream.getProperty(inputKey);
     if (input == null || !input.admitFrame(data)) {
-      return data.readableBytes() + padding;
+      return frameBytes;
     }
     try {
       // A slice of one byte would retain the socket's whole buffer.

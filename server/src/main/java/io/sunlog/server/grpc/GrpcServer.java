@@ -26,7 +26,7 @@ import java.util.logging.Logger;
 /** Serves the API, reflection and the standard health service over gRPC. */
 public final class GrpcServer implements AutoCloseable {
   static final int MAX_MESSAGE_BYTES = 4 << 20;
-  private static final int MAX_CALLS_PER_CONNECTION = 4096;
+  static final int MAX_CALLS_PER_CONNECTION = 4096;
   private static final int HEALTH_INTERVAL_MILLIS = 100;
 
   /**
@@ -46,7 +46,9 @@ public final class GrpcServer implements AutoCloseable {
     STREAM_LOGGER.setFilter(
         line ->
             !(line.getThrown() instanceof Http2Exception cause
-                && cause.error() == Http2Error.STREAM_CLOSED));
+                && (cause.error() == Http2Error.STREAM_CLOSED
+                    || String.valueOf(cause.getMessage())
+                        .startsWith("Stream closed before write"))));
     CONNECTION_LOGGER.setLevel(Level.WARNING);
   }
 
@@ -73,7 +75,7 @@ public final class GrpcServer implements AutoCloseable {
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addTransportFilter(GrpcConnection.createFilter(network.getConnectionLimiter()))
+            .addTransportFilter(GrpcConnection.createFilter(service, network, security))
             // The last interceptor runs first.
             .intercept(new ConnectionCapInterceptor(network.getConnectionLimiter()))
             .intercept(new AuthenticationInterceptor(security, network.getConnectionLimiter()))

@@ -88,13 +88,14 @@ final class GuardedCall extends SimpleForwardingServerCall<InputStream, InputStr
   boolean admitMessageSize(long sizeBytes) {
     boolean admitted = sizeBytes <= getMaxMessageBytes();
     if (!admitted) {
-      close(
-          Status.RESOURCE_EXHAUSTED.withDescription(
-              "a message must have at most %d bytes, but has at least %d"
-                  .formatted(getMaxMessageBytes(), sizeBytes)),
-          new Metadata());
+      close(createSizeFailure(getMaxMessageBytes(), sizeBytes), new Metadata());
     }
     return admitted;
+  }
+
+  static Status createSizeFailure(int maxBytes, long sizeBytes) {
+    return Status.RESOURCE_EXHAUSTED.withDescription(
+        "a message must have at most %d bytes, but has at least %d".formatted(maxBytes, sizeBytes));
   }
 
   void refuseForMemory() {

@@ -1,6 +1,5 @@
 package io.sunlog.server.grpc;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
@@ -11,7 +10,6 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ReadLogRequest;
-import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.api.v1.SunlogGrpc;
@@ -28,12 +26,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Binds the {@code Sunlog} service. Each unary method runs as the matching {@link Request}. */
+/** Binds the streaming methods of the {@code Sunlog} service. {@link UnaryCalls} has the rest. */
 final class SunlogService implements BindableService {
   private static final MethodDescriptor<Message, InputStream> STREAM_LOG =
-      UnaryCall.convertMethod(SunlogGrpc.getStreamLogMethod());
+      WireFormMethods.convertMethod(SunlogGrpc.getStreamLogMethod());
   private static final MethodDescriptor<Message, InputStream> STREAM_SEATS =
-      UnaryCall.convertMethod(SunlogGrpc.getStreamSeatsMethod());
+      WireFormMethods.convertMethod(SunlogGrpc.getStreamSeatsMethod());
 
   private final ApiService service;
   private final ClientNetwork network;
@@ -65,7 +63,6 @@ final class SunlogService implements BindableService {
     definition.addMethod(
         SunlogGrpc.getStreamBackupMethod(),
         ServerCalls.asyncServerStreamingCall(this::streamBackup));
-    UnaryCall.METHODS.values().forEach(method -> bindUnaryMethod(definition, method));
     return definition.build();
   }
 
@@ -75,13 +72,14 @@ final class SunlogService implements BindableService {
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(generated.getName())
             .setSchemaDescriptor(generated.getSchemaDescriptor());
-    Map<MethodDescriptor<?, ?>, MethodDescriptor<?, ?>> replacements =
-        new HashMap<>(UnaryCall.METHODS);
+    Map<MethodDescriptor<?, ?>, MethodDescriptor<?, ?>> replacements = new HashMap<>();
     replacements.put(SunlogGrpc.getExecuteMethod(), ExecuteMethod.DESCRIPTOR);
     replacements.put(SunlogGrpc.getStreamLogMethod(), STREAM_LOG);
     replacements.put(SunlogGrpc.getStreamSeatsMethod(), STREAM_SEATS);
     for (MethodDescriptor<?, ?> method : generated.getMethods()) {
-      descriptor.addMethod(replacements.getOrDefault(method, method));
+      if (method.getType() != MethodDescriptor.MethodType.UNARY) {
+        descriptor.addMethod(replacements.getOrDefault(method, method));
+      }
     }
     return descriptor.build();
   }
@@ -130,30 +128,5 @@ final class SunlogService implements BindableService {
       receiver.sendResponse(refusal.build());
       receiver.endStream();
     }
-  }
-
-  private void bindUnaryMethod(
-      ServerServiceDefinition.Builder definition, MethodDescriptor<Message, InputStream> method) {
-    String requestType = method.getBareMethodName() + "Request";
-    FieldDescriptor operation =
-        Request.getDescriptor().getFields().stream()
-            .filter(
-                field ->
-                    field.getContainingOneof() != null
-                        && field.getMessageType().getName().equals(requestType))
-            .findFirst()
-            .orElseThrow(
-                () -> new IllegalStateException("Request has no operation of type " + requestType));
-    definition.addMethod(
-        method,
-        ServerCalls.asyncUnaryCall(
-            (message, call) ->
-                executeUnaryCall(Request.newBuilder().setField(operation, message).build(), call)));
-  }
-
-  private void executeUnaryCall(Request request, StreamObserver<InputStream> call) {
-    service
-        .createHandler(new UnaryCall((ServerCallStreamObserver<InputStream>) call), getAccount())
-        .executeRequest(AuthenticationInterceptor.getCaller(), request, 0);
   }
 }

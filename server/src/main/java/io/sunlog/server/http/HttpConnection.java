@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> implements ResponseSink {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
+  private static final int MAX_DISCARDED_BYTES = 64 << 10;
   private static final int MAX_IN_FLIGHT = 128;
   private static final int INITIAL_RESPONSE_CAPACITY = 256;
 
@@ -99,6 +100,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     boolean keepAlive;
     boolean awaitsContinue;
     boolean isSeatStream;
+    int discardedBytes;
     @Nullable HttpResource resource;
     @Nullable Caller caller;
     @Nullable ByteArrayOutputStream body;
@@ -319,15 +321,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private void readContent(Exchange exchange, HttpContent content) {
     int addedBytes = content.content().readableBytes();
     // A health check succeeds whatever its body, which is discarded.
-    if (addedBytes > 0 && exchange.caller != null) {
-      int sizeBytes = addedBytes + (exchange.body == null ? 0 : exchange.body.size());
-      if (exchange.isRead()) {
+    if (exchange.caller != null && exchange.isRead()) {
+      exchange.discardedBytes += addedBytes;
+      // The refusal follows the whole body, by which a client measures its uplink.
+      if (exchange.discardedBytes
+          > (content instanceof LastHttpContent ? 0 : MAX_DISCARDED_BYTES)) {
         refuseExchange(
             exchange,
             Responses.INVALID_ARGUMENT,
             "a GET takes its fields in the query string, but has a body");
         return;
       }
+    } else if (addedBytes > 0 && exchange.caller != null) {
+      int sizeBytes = addedBytes + (exchange.body == null ? 0 : exchange.body.size());
       if (sizeBytes > MAX_BODY_BYTES) {
         refuseExchange(
             exchange,

@@ -12,6 +12,8 @@ import io.sunlog.api.v1.RequestBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RequestBatch} whose requests are parsed on demand, so that a refusal parses none. */
@@ -66,6 +68,14 @@ public final class EncodedRequests {
 
   public int getRequestCount() {
     return requestCount;
+  }
+
+  /** Returns the deadline of a batch that starts now, on the clock of {@link System#nanoTime}. */
+  OptionalLong computeDeadlineNanos() {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(getHeader().getTimeoutMs());
+    return timeoutNanos > 0
+        ? OptionalLong.of(System.nanoTime() + timeoutNanos)
+        : OptionalLong.empty();
   }
 
   /** Returns the size of the message and of its parsed header. */

@@ -3,15 +3,16 @@ package io.sunlog.server.service;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.ForwardingCallback;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
 import java.util.Iterator;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /** Authorizes the requests of one connection or call, and forwards them unchanged. */
 public final class RequestForwarder implements RequestExecutor {
@@ -28,14 +29,14 @@ public final class RequestForwarder implements RequestExecutor {
       Set.of(
           Responses.TIMEOUT, Responses.OVERLOADED, Responses.NO_LEADER, Responses.SESSION_EXPIRED);
 
-  private final BiConsumer<Request, Consumer<Response>> upstream;
+  private final BiConsumer<Request, ForwardingCallback> upstream;
   private final Runnable overloadRecorder;
   private final ResponseSink sink;
   private final MemoryAccount account;
 
   /** {@code upstream} passes one response to its callback, on the event loop of {@code sink}. */
   public RequestForwarder(
-      BiConsumer<Request, Consumer<Response>> upstream,
+      BiConsumer<Request, ForwardingCallback> upstream,
       Runnable overloadRecorder,
       ResponseSink sink,
       MemoryAccount account) {
@@ -47,6 +48,7 @@ public final class RequestForwarder implements RequestExecutor {
 
   @Override
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
+    OptionalLong deadlineNanos = batch.computeDeadlineNanos();
     Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
     return () -> {
       if (!slices.hasNext()) {
@@ -58,7 +60,7 @@ public final class RequestForwarder implements RequestExecutor {
       } else {
         // The upstream connection has its own request ids.
         Request request = batch.parseRequest(slice).toBuilder().clearRequestId().build();
-        executeRequest(caller, request, slice.requestId());
+        forwardRequest(caller, request, slice.requestId(), deadlineNanos);
       }
       return true;
     };
@@ -66,6 +68,11 @@ public final class RequestForwarder implements RequestExecutor {
 
   @Override
   public void executeRequest(Caller caller, Request request, long requestId) {
+    forwardRequest(caller, request, requestId, sink.getDeadlineNanos());
+  }
+
+  private void forwardRequest(
+      Caller caller, Request request, long requestId, OptionalLong deadlineNanos) {
     Response.Builder refusal = caller.admitRequest(request);
     if (refusal != null) {
       sink.addResponse(requestId, refusal.build());
@@ -79,14 +86,29 @@ public final class RequestForwarder implements RequestExecutor {
     }
     upstream.accept(
         request,
-        response -> {
-          charge.setBytes(0);
-          try {
-            if (!account.isClosed() && !sink.isClosed()) {
-              sendResponse(requestId, translateResponse(response));
+        new ForwardingCallback() {
+          @Override
+          public void onResponse(Request forwarded, Response response) {
+            charge.setBytes(0);
+            try {
+              if (!isCancelled()) {
+                sendResponse(requestId, translateResponse(response));
+              }
+            } catch (RuntimeException | Error failure) {
+              account.failConnection(failure);
             }
-          } catch (RuntimeException | Error failure) {
-            account.failConnection(failure);
+          }
+
+          @Override
+          public long getRemainingNanos() {
+            return deadlineNanos.isPresent()
+                ? deadlineNanos.getAsLong() - System.nanoTime()
+                : Long.MAX_VALUE;
+          }
+
+          @Override
+          public boolean isCancelled() {
+            return account.isClosed() || sink.isClosed();
           }
         });
   }
@@ -98,7 +120,8 @@ public final class RequestForwarder implements RequestExecutor {
 
   /** Returns the caller's form of the upstream client's final {@code response}. */
   private static Response translateResponse(Response response) {
-    return EncodedFields.encodePage(translateFailure(response)).build();
+    Response translated = translateFailure(response);
+    return translated.hasLogPage() ? EncodedFields.encodePage(translated).build() : translated;
   }
 
   /** Replaces the failures that only the upstream client has, and removes its request id. */

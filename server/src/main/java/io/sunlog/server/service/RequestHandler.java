@@ -24,7 +24,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +58,7 @@ public final class RequestHandler implements RequestExecutor {
   private final ResponseSink sink;
   private final MemoryAccount account;
   private final PollPacer.LoopCounter counter;
-  private final Listener listener =
-      new Listener(OptionalLong.empty(), AnswerEncoder::encodeAnswer, null);
+  private final Listener listener;
 
   /** Takes the outcomes of the requests that share a deadline and the encoding of their answers. */
   private final class Listener implements OutcomeListener {
@@ -105,19 +103,14 @@ public final class RequestHandler implements RequestExecutor {
     this.network = network;
     this.sink = sink;
     counter = network.getCurrentLoopCounter();
+    listener = new Listener(sink.getDeadlineNanos(), AnswerEncoder::encodeAnswer, null);
   }
 
   @Override
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
     BatchClock clock = service.createClock(batch.getHeader());
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(batch.getHeader().getTimeoutMs());
     Listener batchListener =
-        timeoutNanos > 0
-            ? new Listener(
-                OptionalLong.of(System.nanoTime() + timeoutNanos),
-                AnswerEncoder::encodeAnswer,
-                null)
-            : listener;
+        new Listener(batch.computeDeadlineNanos(), AnswerEncoder::encodeAnswer, null);
     Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
     return () -> {
       if (!slices.hasNext()) {

@@ -2,6 +2,7 @@ package io.sunlog.server.service;
 
 import io.sunlog.api.v1.Response;
 import io.sunlog.server.translation.ProtoOutput;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 
 /** Takes the responses of one connection or call, on its event loop. */
@@ -21,4 +22,9 @@ public interface ResponseSink {
    * call it.
    */
   boolean isClosed();
+
+  /** Returns when the client stops waiting, on the clock of {@link System#nanoTime}. */
+  default OptionalLong getDeadlineNanos() {
+    return OptionalLong.empty();
+  }
 }

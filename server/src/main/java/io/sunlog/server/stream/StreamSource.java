@@ -41,6 +41,9 @@ public interface StreamSource {
   /** Its listener may still be called after {@link #cancel}. */
   interface Subscription {
     void cancel();
+
+    /** Asks a source that reports its index only at intervals to report it now. */
+    default void requestIndex() {}
   }
 
   /** The streams end unless the index of a listener reaches that of each barrier within 5 s. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 abstract class Topic implements StreamSource.Listener {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The source of a busy event advances within this time, and so is never asked for its index. */
+  private static final Duration INDEX_REQUEST_INTERVAL = Duration.ofMillis(250);
+
   private final Map<DeliveryLoop, FollowerGroup> groups = new ConcurrentHashMap<>();
   private final Set<StreamMessage.Encoding> encodings = ConcurrentHashMap.newKeySet();
   private final Runnable timeoutRecorder;
@@ -22,6 +25,10 @@ abstract class Topic implements StreamSource.Listener {
   private @Nullable Response failure;
   private Confirmation awaited = Confirmation.NONE;
   private Confirmation reached = Confirmation.NONE;
+  private long lastSourceIndex = -1;
+
+  /** When the source last advanced, or was asked for its index. */
+  private long sourceContactNanos;
 
   // The hub's lock guards these.
   StreamSource.Subscription subscription = () -> {};
@@ -99,6 +106,16 @@ abstract class Topic implements StreamSource.Listener {
                   "this replica's feed has not reached index %d; try another replica"
                       .formatted(awaited.index()))
               .build();
+    }
+    if (sourceIndex != lastSourceIndex) {
+      lastSourceIndex = sourceIndex;
+      sourceContactNanos = nowNanos;
+    } else if (sourceIndex >= 0
+        && sourceIndex < latest.index()
+        && requestedBarrierNumber > reached.barrierNumber()
+        && nowNanos - sourceContactNanos >= INDEX_REQUEST_INTERVAL.toNanos()) {
+      sourceContactNanos = nowNanos;
+      subscription.requestIndex();
     }
     if (sourceIndex >= 0 && publishView(reached, awaited, nowNanos)) {
       wakeFollowers();

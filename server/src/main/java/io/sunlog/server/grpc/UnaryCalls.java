@@ -1,0 +1,187 @@
+package io.sunlog.server.grpc;
+
+import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.sunlog.api.v1.Response;
+import io.sunlog.server.network.ClientConnection;
+import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.security.Authenticator;
+import io.sunlog.server.security.Caller;
+import io.sunlog.server.service.ApiService;
+import io.sunlog.server.service.CoalescedTask;
+import io.sunlog.server.service.RequestExecutor;
+import io.sunlog.server.translation.InvalidRequestException;
+import io.sunlog.server.translation.ProtoOutput;
+import io.sunlog.server.translation.Responses;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the unary calls of one connection on its HTTP/2 streams, which grpc-java never sees.
+ *
+ * <p>A stub sends its calls in order however old they are, so a backlog in the socket would hold
+ * only calls that expire before their answers. Reading therefore precedes execution: a call starts
+ * only after the rest of the socket's input, which may cancel it, and in a backlog the newest call
+ * starts first. See journal/single-requests.md.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the stream or the channel.
+final class UnaryCalls extends ChannelInboundHandlerAdapter {
+  /** After this time of execution, the event loop reads its sockets again. */
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** The age of the oldest waiting call from which the newest starts first. */
+  private static final long BACKLOG_AGE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Every request is answered within this time. */
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final ApiService service;
+  private final ClientNetwork network;
+  private final ClientConnection client;
+  private final Authenticator authenticator;
+  private final Http2ConnectionHandler handler;
+  private final ChannelHandlerContext handlerContext;
+  private final CoalescedTask flushTask;
+  private final CoalescedTask sliceTask;
+  private final ArrayDeque<UnaryCall> waitingCalls = new ArrayDeque<>(2);
+
+  /** Only the event loop of {@code client} may call it. */
+  UnaryCalls(
+      ApiService service,
+      ClientNetwork network,
+      Authenticator authenticator,
+      ClientConnection client,
+      Http2ConnectionHandler handler) {
+    this.service = service;
+    this.network = network;
+    this.authenticator = authenticator;
+    this.client = client;
+    this.handler = handler;
+    handlerContext = client.getChannel().pipeline().context(handler);
+    flushTask = new CoalescedTask(handlerContext.executor(), () -> handler.flush(handlerContext));
+    sliceTask = new CoalescedTask(network.getCurrentAfterPollExecutor(), this::executeCalls);
+  }
+
+  /** Returns the call on {@code stream}, or null if it has been refused. */
+  @Nullable UnaryCall startCall(Http2Stream stream, UnaryMethod method, Http2Headers headers) {
+    MemoryAccount account = client.getAccount();
+    if (!account.hasCallCapacity()) {
+      ProtoOutput output = new ProtoOutput(0);
+      output.writeFields(recordRefusal(MemoryAccount.REFUSAL_MESSAGE));
+      sendResponse(stream, output);
+      return null;
+    }
+    Caller caller;
+    try {
+      caller = authenticator.authenticateCaller(headers.get(HttpHeaderNames.AUTHORIZATION));
+    } catch (InvalidRequestException refusal) {
+      sendFailure(stream, Status.UNAUTHENTICATED.withDescription(refusal.getMessage()));
+      return null;
+    }
+    network.getConnectionLimiter().recordCaller(client, caller);
+    if (client.isExcess()) {
+      String message = network.getConnectionLimiter().describeRefusal();
+      sendFailure(stream, Status.UNAVAILABLE.withDescription(message));
+      return null;
+    }
+    return new UnaryCall(this, stream, method, headers, caller, account);
+  }
+
+  void enqueueCall(UnaryCall call) {
+    waitingCalls.addLast(call);
+    // Cancelled calls hold no charge, so they must not accumulate behind a live one.
+    if (waitingCalls.size() > 2 * GrpcServer.MAX_CALLS_PER_CONNECTION) {
+      waitingCalls.removeIf(UnaryCall::isClosed);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    executeCalls();
+    context.fireChannelReadComplete();
+  }
+
+  private void executeCalls() {
+    long startNanos = System.nanoTime();
+    try {
+      for (long nowNanos = startNanos; !waitingCalls.isEmpty(); nowNanos = System.nanoTime()) {
+        UnaryCall oldest = waitingCalls.getFirst();
+        long ageNanos = nowNanos - oldest.startNanos;
+        if (oldest.isClosed()) {
+          waitingCalls.removeFirst();
+        } else if (nowNanos - startNanos > MAX_SLICE_NANOS) {
+          sliceTask.scheduleTask();
+          return;
+        } else if (ageNanos < BACKLOG_AGE_NANOS || waitingCalls.size() == 1) {
+          waitingCalls.removeFirst().executeRequest();
+        } else if (ageNanos < MAX_WAIT_NANOS) {
+          waitingCalls.removeLast().executeRequest();
+        } else {
+          waitingCalls.removeFirst().addResponse(0, recordRefusal("newer calls fill the server"));
+        }
+      }
+    } catch (RuntimeException | Error failure) {
+      client.getAccount().failConnection(failure);
+    }
+  }
+
+  RequestExecutor createHandler(UnaryCall call) {
+    return service.createHandler(call, client.getAccount());
+  }
+
+  /** Counts an overload, and returns its response. */
+  Response recordRefusal(String message) {
+    service.recordOverload();
+    return Responses.createUnknown(Responses.OVERLOADED, message).build();
+  }
+
+  void sendResponse(Http2Stream stream, ProtoOutput response) {
+    // It stays in the heap until the socket takes it; see FrameAllocator.
+    ByteBuf message = Unpooled.buffer(CallInput.PREFIX_BYTES + response.getSize());
+    message.writeByte(0).writeInt(response.getSize());
+    message.writeBytes(response.getArray(), 0, response.getSize());
+    ChannelHandlerContext context = handlerContext;
+    handler
+        .encoder()
+        .writeHeaders(
+            context, stream.id(), UnaryHeaders.RESPONSE_HEADERS, 0, false, context.newPromise());
+    handler.encoder().writeData(context, stream.id(), message, 0, false, context.newPromise());
+    endStream(stream, UnaryHeaders.OK_TRAILERS);
+  }
+
+  void sendFailure(Http2Stream stream, Status status) {
+    endStream(stream, UnaryHeaders.encodeFailure(status));
+  }
+
+  private void endStream(Http2Stream stream, Http2Headers trailers) {
+    ChannelHandlerContext context = handlerContext;
+    boolean receivesInput = stream.state().remoteSideOpen();
+    var sent =
+        handler
+            .encoder()
+            .writeHeaders(context, stream.id(), trailers, 0, true, context.newPromise());
+    if (receivesInput) {
+      sent.addListener(_ -> context.executor().execute(() -> stopInput(stream)));
+    }
+    flushTask.scheduleTask();
+  }
+
+  /** See RFC 9113, section 8.1. */
+  private void stopInput(Http2Stream stream) {
+    if (stream.state() != Http2Stream.State.CLOSED) {
+      handler.resetStream(
+          handlerContext, stream.id(), Http2Error.NO_ERROR.code(), handlerContext.newPromise());
+      flushTask.scheduleTask();
+    }
+  }
+}
