@@ -16,6 +16,8 @@ public final class StalenessField {
       case GET_EVENT -> request.getGetEvent().getMaxStalenessMs();
       case GET_SEAT_MAP -> request.getGetSeatMap().getMaxStalenessMs();
       case LIST_EVENTS -> request.getListEvents().getMaxStalenessMs();
+      case LIST_CHANNELS -> request.getListChannels().getMaxStalenessMs();
+      case LIST_ACCESS_CODES -> request.getListAccessCodes().getMaxStalenessMs();
       case GET_HOLD -> request.getGetHold().getMaxStalenessMs();
       case GET_ORDER -> request.getGetOrder().getMaxStalenessMs();
       case LIST_HOLDS -> request.getListHolds().getMaxStalenessMs();

@@ -31,6 +31,10 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
           ADD_SECTIONS,
           BLOCK_SEATS,
           UNBLOCK_SEATS,
+          TRANSFER_ORDER,
+          CHECK_IN,
+          SET_CHANNEL,
+          SET_ACCESS_CODES,
           CANCEL_EVENT,
           UPDATE_EVENT,
           EXCHANGE_SEATS,
@@ -111,6 +115,26 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       }
       case UNBLOCK_SEATS -> {
         var write = request.getUnblockSeats();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case TRANSFER_ORDER -> {
+        var write = request.getTransferOrder();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case CHECK_IN -> {
+        var write = request.getCheckIn();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case SET_CHANNEL -> {
+        var write = request.getSetChannel();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case SET_ACCESS_CODES -> {
+        var write = request.getSetAccessCodes();
         yield new WriteIdentity(
             write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
       }
@@ -223,6 +247,30 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       case UNBLOCK_SEATS ->
           builder
               .getUnblockSeatsBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case TRANSFER_ORDER ->
+          builder
+              .getTransferOrderBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case CHECK_IN ->
+          builder
+              .getCheckInBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case SET_CHANNEL ->
+          builder
+              .getSetChannelBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case SET_ACCESS_CODES ->
+          builder
+              .getSetAccessCodesBuilder()
               .setClientId(clientId)
               .setSequence(sequence)
               .setFirstUnansweredSequence(firstUnansweredSequence);

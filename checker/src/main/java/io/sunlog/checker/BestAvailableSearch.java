@@ -2,6 +2,7 @@ package io.sunlog.checker;
 
 import static io.sunlog.checker.SeatLayout.NONE;
 
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +11,13 @@ final class BestAvailableSearch {
   private final SeatStates seats;
   private final SeatLayout layout;
   private final int category;
+  private final IntPredicate isInChannel;
   private final int firstSeat;
   private final int endSeat;
 
   /** {@code section} and {@code category} are indexes, or {@link SeatLayout#NONE} for any. */
-  BestAvailableSearch(SeatStates seats, int section, int category) {
+  BestAvailableSearch(SeatStates seats, int section, int category, IntPredicate isInChannel) {
+    this.isInChannel = isInChannel;
     this.seats = seats;
     this.category = category;
     layout = seats.layout;
@@ -61,6 +64,7 @@ final class BestAvailableSearch {
     int end = start + 1;
     while (end - start < maxLength
         && !layout.startsSegment(end)
+        && isInChannel.test(end)
         && seats.getState(end) == SeatStates.FREE) {
       end++;
     }
@@ -70,8 +74,9 @@ final class BestAvailableSearch {
   /** Returns the lowest eligible free seat from {@code from} on, or at least {@link #endSeat}. */
   private int findEligibleSeat(int from) {
     int seat = seats.findFreeSeat(from);
-    while (seat < endSeat && !isEligible(layout.getCategoryIndex(seat))) {
-      seat = seats.findFreeSeat(layout.getSegmentEnd(seat));
+    while (seat < endSeat
+        && !(isInChannel.test(seat) && isEligible(layout.getCategoryIndex(seat)))) {
+      seat = seats.findFreeSeat(isInChannel.test(seat) ? layout.getSegmentEnd(seat) : seat + 1);
     }
     return seat;
   }

@@ -5,10 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.Order;
 import io.sunlog.api.v1.ReleasedHold;
+import io.sunlog.api.v1.SeatList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * A hold or an order in the model.
@@ -19,6 +24,7 @@ import java.util.List;
  * @param deadlineMillis 0 for an order
  * @param paymentReference empty for a hold
  * @param holdIndex the index of the hold that an order was purchased from, or 0
+ * @param codesBySeat the access code of each seat that one took
  */
 record Booking(
     long index,
@@ -26,7 +32,9 @@ record Booking(
     int[] seats,
     long deadlineMillis,
     String paymentReference,
-    long holdIndex) {
+    long holdIndex,
+    Map<Integer, String> codesBySeat,
+    Set<Integer> checkedInSeats) {
   static final String HOLD_PREFIX = "h";
   static final String ORDER_PREFIX = "o";
 
@@ -38,6 +46,16 @@ record Booking(
           .thenComparingLong(index -> index);
 
   private static final int MAX_ORDINAL = 99;
+
+  Booking(
+      long index,
+      String buyer,
+      int[] seats,
+      long deadlineMillis,
+      String paymentReference,
+      long holdIndex) {
+    this(index, buyer, seats, deadlineMillis, paymentReference, holdIndex, Map.of(), Set.of());
+  }
 
   /** Returns the {@link #index} that {@code id} names, or 0 if it has another form. */
   static long parseId(String prefix, String id) {
@@ -79,13 +97,59 @@ record Booking(
   }
 
   Booking withSeats(List<Integer> newSeats) {
+    return new Booking(index, buyer, toArray(newSeats), deadlineMillis, paymentReference, holdIndex)
+        .withTicketsOf(this);
+  }
+
+  /** Returns a copy with the codes and check-ins that its seats have in {@code source}. */
+  Booking withTicketsOf(Booking source) {
+    return source.hasTicketStates() ? withTickets(source.codesBySeat, source.checkedInSeats) : this;
+  }
+
+  /**
+   * Returns a copy in which {@code code}, unless it is empty, took the seats not in {@code
+   * earlierSeats}.
+   */
+  Booking withCode(String code, List<Integer> earlierSeats) {
+    if (code.isEmpty()) {
+      return this;
+    }
+    Map<Integer, String> codes = new HashMap<>(codesBySeat);
+    listSeats().stream()
+        .filter(seat -> !earlierSeats.contains(seat))
+        .forEach(seat -> codes.put(seat, code));
+    return withTickets(codes, checkedInSeats);
+  }
+
+  Booking withCheckIns(List<Integer> admittedSeats) {
+    Set<Integer> checkedIn = new HashSet<>(checkedInSeats);
+    checkedIn.addAll(admittedSeats);
+    return withTickets(codesBySeat, checkedIn);
+  }
+
+  boolean hasCheckIn(List<Integer> someSeats) {
+    return someSeats.stream().anyMatch(checkedInSeats::contains);
+  }
+
+  private boolean hasTicketStates() {
+    return !codesBySeat.isEmpty() || !checkedInSeats.isEmpty();
+  }
+
+  private Booking withTickets(Map<Integer, String> codes, Set<Integer> checkedIn) {
+    Set<Integer> ownSeats = new HashSet<>(listSeats());
+    Map<Integer, String> ownCodes = new HashMap<>(codes);
+    ownCodes.keySet().retainAll(ownSeats);
+    ownSeats.retainAll(checkedIn);
     return new Booking(
-        index, buyer, toArray(newSeats), deadlineMillis, paymentReference, holdIndex);
+        index, buyer, seats, deadlineMillis, paymentReference, holdIndex, ownCodes, ownSeats);
   }
 
   int getModelledBytes() {
     int referenceBytes = isHold() ? 256 : paymentReference.getBytes(UTF_8).length;
-    return 40 + 3 * seats.length + buyer.getBytes(UTF_8).length + referenceBytes;
+    return 40
+        + (hasTicketStates() ? 6 : 3) * seats.length
+        + buyer.getBytes(UTF_8).length
+        + referenceBytes;
   }
 
   List<Integer> listSeats() {
@@ -113,7 +177,12 @@ record Booking(
   }
 
   Order toOrder() {
-    return Order.newBuilder()
+    Order.Builder order = Order.newBuilder();
+    if (!checkedInSeats.isEmpty()) {
+      order.setCheckedInSeats(
+          SeatList.newBuilder().addAllNumbers(checkedInSeats.stream().sorted().toList()));
+    }
+    return order
         .setOrderId(formatId(ORDER_PREFIX, index))
         .setBuyer(buyer)
         .addAllSeats(listSeats())

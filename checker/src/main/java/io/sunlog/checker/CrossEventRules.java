@@ -29,12 +29,12 @@ final class CrossEventRules {
       memoryBudgetBytes = routed.entry.getMemoryBudget().getInventoryBytes();
       diskBudgetBytes = routed.entry.getMemoryBudget().getInventoryDiskBytes();
     } else if (routed.entry.hasWrite() && !Requests.isScheduled(routed.entry.getWrite())) {
-      addWrite(routed.entry.getWrite(), routed.eventBytes);
+      addWrite(routed.entry.getWrite(), routed.eventBytes, routed.addedSize.totalBytes() > 0);
     }
     size = size.addSize(routed.addedSize);
   }
 
-  private void addWrite(WriteEntry write, long eventBytes) {
+  private void addWrite(WriteEntry write, long eventBytes, boolean hasGrown) {
     identityHashes.add(Fingerprints.hashIdentity(write.getClientId(), write.getSequence()));
     Request request = write.getRequest();
     boolean isBudgetReached = size.reachesBudget(eventBytes, memoryBudgetBytes, diskBudgetBytes);
@@ -43,7 +43,8 @@ final class CrossEventRules {
           !isBudgetReached && write.getResult().getReason().equals(InventoryModel.BUDGET_REASON);
       return;
     }
-    hasWrongBudgetVerdict |= isBudgetReached && isLimitedByBudget(request);
+    hasWrongBudgetVerdict |=
+        isBudgetReached && (isLimitedByBudget(request) || (mayCreateItems(request) && hasGrown));
     if (request.hasCreateEvent()) {
       createdEventCount++;
       createdSeatCount += SeatLayout.countSeats(request.getCreateEvent().getSectionsList());
@@ -52,9 +53,19 @@ final class CrossEventRules {
     }
   }
 
+  private static boolean mayCreateItems(Request write) {
+    return write.hasSetChannel() || write.hasSetAccessCodes();
+  }
+
   private static boolean isLimitedByBudget(Request write) {
     return switch (write.getOperationCase()) {
-      case CREATE_EVENT, ADD_SECTIONS, BLOCK_SEATS, CREATE_HOLD, CREATE_ORDER, EXCHANGE_SEATS ->
+      case CREATE_EVENT,
+          ADD_SECTIONS,
+          BLOCK_SEATS,
+          CREATE_HOLD,
+          CREATE_ORDER,
+          TRANSFER_ORDER,
+          EXCHANGE_SEATS ->
           true;
       default -> false;
     };

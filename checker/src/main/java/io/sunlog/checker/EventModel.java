@@ -24,6 +24,7 @@ final class EventModel {
   final SequencedMap<Long, Booking> holds = new TreeMap<>(Booking.CREATION_ORDER);
 
   final SequencedMap<Long, Booking> orders = new TreeMap<>(Booking.CREATION_ORDER);
+  final ChannelModel channels = new ChannelModel();
   SeatStates seats;
   boolean onSale;
   boolean cancelled;
@@ -56,6 +57,7 @@ final class EventModel {
     return layoutBytes
         + (seats.eventCounts.blocked > 0 ? seats.getSeatCount() / 8 : 0)
         + 8L * seats.getUsedBlockSeatCount()
+        + channels.getModelledBytes(seats.layout)
         + bookingBytes
         + 16L * expiredHolds.size();
   }
@@ -133,6 +135,9 @@ final class EventModel {
       seatChangeListener.accept(seat);
     }
     int sign = state == SeatStates.FREE ? -1 : 1;
+    for (String code : booking.codesBySeat().values()) {
+      channels.addUses(code, sign);
+    }
     bookingBytes += (long) sign * booking.getModelledBytes();
     if (maxSeatsPerBuyer != 0) {
       seatCountByBuyer.merge(booking.buyer(), sign * booking.seats().length, Integer::sum);

@@ -6,6 +6,7 @@ import static io.sunlog.checker.Responses.createOk;
 import static io.sunlog.checker.Responses.createRejection;
 
 import io.sunlog.api.v1.BlockResult;
+import io.sunlog.api.v1.CheckInResult;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.ExchangeResult;
@@ -16,6 +17,7 @@ import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.RefundResult;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.TransferResult;
 import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -52,6 +54,29 @@ record EventWrite(
         yield applyToSeats(
             unblock.getSeatsList(), unblock.getFrom(), unblock.getCount(), this::unblockSeats);
       }
+      case SET_CHANNEL -> {
+        var set = write.getSetChannel();
+        Function<int[], Response> action =
+            seats -> event.channels.setChannel(set, seats, budgetReached);
+        yield set.getSeatsCount() + set.getCount() == 0
+            ? action.apply(new int[0])
+            : applyToSeats(set.getSeatsList(), set.getFrom(), set.getCount(), action);
+      }
+      case SET_ACCESS_CODES -> event.channels.setCodes(write.getSetAccessCodes(), budgetReached);
+      case TRANSFER_ORDER -> {
+        var transfer = write.getTransferOrder();
+        yield applyToOrder(
+            transfer.getOrderId(),
+            transfer.getBuyer(),
+            transfer.getSeats().getNumbersList(),
+            (order, seats) -> transferSeats(order, seats, transfer.getToBuyer()));
+      }
+      case CHECK_IN ->
+          applyToOrder(
+              write.getCheckIn().getOrderId(),
+              null,
+              write.getCheckIn().getSeats().getNumbersList(),
+              this::checkInSeats);
       case CREATE_HOLD -> createHold(write.getCreateHold(), deadlineMillis);
       case CREATE_ORDER -> createOrder(write.getCreateOrder());
       case PURCHASE_HOLD -> purchaseHold(write.getPurchaseHold());
@@ -168,7 +193,10 @@ record EventWrite(
         .takeSeats(
             event,
             budgetReached,
-            seats -> putHold(new Booking(index, hold.getBuyer(), seats, deadlineMillis, "", 0)));
+            seats ->
+                putHold(
+                    new Booking(index, hold.getBuyer(), seats, deadlineMillis, "", 0)
+                        .withCode(hold.getAccessCode(), List.of())));
   }
 
   private Response createOrder(CreateOrderRequest order) {
@@ -176,7 +204,10 @@ record EventWrite(
         .takeSeats(
             event,
             budgetReached,
-            seats -> addOrder(order.getBuyer(), seats, order.getPaymentReference(), 0));
+            seats ->
+                addOrder(
+                    new Booking(index, order.getBuyer(), seats, 0, order.getPaymentReference(), 0)
+                        .withCode(order.getAccessCode(), List.of())));
   }
 
   private Response applyToHold(String holdId, String buyer, Function<Booking, Response> action) {
@@ -205,7 +236,15 @@ record EventWrite(
       return createRejection("event_cancelled");
     }
     event.removeBooking(hold);
-    return addOrder(hold.buyer(), hold.seats(), paymentReference, hasVersion2 ? hold.index() : 0);
+    return addOrder(
+        new Booking(
+                index,
+                hold.buyer(),
+                hold.seats(),
+                0,
+                paymentReference,
+                hasVersion2 ? hold.index() : 0)
+            .withTicketsOf(hold));
   }
 
   private @Nullable Booking findPurchasedOrder(PurchaseHoldRequest purchase) {
@@ -232,20 +271,25 @@ record EventWrite(
       return createRejection("event_cancelled");
     }
     long newDeadlineMillis = Math.max(hold.deadlineMillis(), deadlineMillis);
-    return putHold(new Booking(hold.index(), hold.buyer(), hold.seats(), newDeadlineMillis, "", 0));
+    return putHold(
+        new Booking(hold.index(), hold.buyer(), hold.seats(), newDeadlineMillis, "", 0)
+            .withTicketsOf(hold));
   }
 
-  /** Passes the order and the seats that it gives up to {@code action}. */
+  /**
+   * Passes the order and the seats that it gives up to {@code action}. A null {@code buyer} matches
+   * any.
+   */
   private Response applyToOrder(
       String orderId,
-      String buyer,
+      @Nullable String buyer,
       List<Integer> seats,
       BiFunction<Booking, List<Integer>, Response> action) {
     Booking order = event.orders.get(Booking.parseId(ORDER_PREFIX, orderId));
     if (order == null) {
       return createRejection("order_not_found");
     }
-    if (!order.buyer().equals(buyer)) {
+    if (buyer != null && !order.buyer().equals(buyer)) {
       return createRejection("wrong_buyer");
     }
     List<Integer> orderSeats = order.listSeats();
@@ -255,13 +299,58 @@ record EventWrite(
     return action.apply(order, seats.isEmpty() ? orderSeats : seats);
   }
 
-  private Response refundSeats(Booking order, List<Integer> refundedSeats) {
-    List<Integer> remainingSeats = subtractSeats(order.listSeats(), refundedSeats);
+  private Response transferSeats(Booking order, List<Integer> seats, String toBuyer) {
+    if (event.cancelled || order.hasCheckIn(seats)) {
+      return createRejection(event.cancelled ? "event_cancelled" : "already_checked_in");
+    }
+    if (!toBuyer.equals(order.buyer()) && event.exceedsBuyerLimit(toBuyer, seats.size())) {
+      return createRejection("buyer_limit");
+    }
+    if (budgetReached) {
+      return createRejection(InventoryModel.BUDGET_REASON);
+    }
+    List<Integer> remainingSeats = removeSeats(order, seats);
+    String newOrderId =
+        addOrder(
+                new Booking(index, toBuyer, Booking.toArray(seats), 0, order.paymentReference(), 0)
+                    .withTicketsOf(order))
+            .getOrderResult()
+            .getOrderId();
+    return createOk()
+        .setTransferResult(
+            TransferResult.newBuilder()
+                .setOrderId(newOrderId)
+                .addAllSeats(seats)
+                .setFromOrderId(order.toOrder().getOrderId())
+                .addAllRemainingSeats(remainingSeats)
+                .setPaymentReference(order.paymentReference()))
+        .build();
+  }
+
+  private Response checkInSeats(Booking order, List<Integer> seats) {
+    if (event.cancelled || order.hasCheckIn(seats)) {
+      return createRejection(event.cancelled ? "event_cancelled" : "already_checked_in");
+    }
+    event.putBooking(order.withCheckIns(seats));
+    return createOk()
+        .setCheckInResult(
+            CheckInResult.newBuilder().setOrderId(order.toOrder().getOrderId()).addAllSeats(seats))
+        .build();
+  }
+
+  /** Returns the seats that remain in the order. */
+  private List<Integer> removeSeats(Booking order, List<Integer> removedSeats) {
+    List<Integer> remainingSeats = subtractSeats(order.listSeats(), removedSeats);
     if (remainingSeats.isEmpty()) {
       event.removeBooking(order);
     } else {
       event.putBooking(order.withSeats(remainingSeats));
     }
+    return remainingSeats;
+  }
+
+  private Response refundSeats(Booking order, List<Integer> refundedSeats) {
+    List<Integer> remainingSeats = removeSeats(order, refundedSeats);
     RefundResult.Builder result =
         RefundResult.newBuilder()
             .setOrderId(Booking.formatId(ORDER_PREFIX, order.index()))
@@ -273,16 +362,23 @@ record EventWrite(
 
   private Response exchangeSeats(
       ExchangeSeatsRequest exchange, Booking order, List<Integer> returnedSeats) {
+    if (order.hasCheckIn(returnedSeats)) {
+      return createRejection("already_checked_in");
+    }
     List<Integer> keptSeats = subtractSeats(order.listSeats(), returnedSeats);
-    return new SeatRequest(exchange, returnedSeats, keptSeats.size())
-        .takeSeats(event, budgetReached, newSeats -> replaceSeats(order, keptSeats, newSeats));
+    return new SeatRequest(exchange, order, returnedSeats)
+        .takeSeats(
+            event,
+            budgetReached,
+            newSeats -> replaceSeats(order, keptSeats, newSeats, exchange.getAccessCode()));
   }
 
-  private Response replaceSeats(Booking order, List<Integer> keptSeats, int[] newSeats) {
+  private Response replaceSeats(
+      Booking order, List<Integer> keptSeats, int[] newSeats, String accessCode) {
     List<Integer> seats = new ArrayList<>(keptSeats);
     Arrays.stream(newSeats).forEach(seats::add);
     seats.sort(null);
-    event.putBooking(order.withSeats(seats));
+    event.putBooking(order.withSeats(seats).withCode(accessCode, order.listSeats()));
     return createOk()
         .setExchangeResult(
             ExchangeResult.newBuilder()
@@ -305,8 +401,7 @@ record EventWrite(
         .build();
   }
 
-  private Response addOrder(String buyer, int[] seats, String paymentReference, long holdIndex) {
-    Booking order = new Booking(index, buyer, seats, 0, paymentReference, holdIndex);
+  private Response addOrder(Booking order) {
     event.putBooking(order);
     return createOk()
         .setOrderResult(

@@ -291,6 +291,7 @@ final class LogReplay {
           CLOSE_EVENT,
           CANCEL_EVENT,
           ADD_SECTIONS,
+          SET_CHANNEL,
           BLOCK_SEATS,
           UNBLOCK_SEATS ->
           pendingReads.handleLifecycleChange(eventId);

@@ -39,10 +39,14 @@ final class ModelReads {
 
   static Response readEvent(EventModel event, Request read) {
     return switch (read.getOperationCase()) {
-      case GET_SEAT -> getSeat(event.seats, read.getGetSeat().getSeat());
-      case GET_SEAT_RANGE -> getSeatRange(event.seats, read.getGetSeatRange());
+      case GET_SEAT -> getSeat(event, read.getGetSeat().getSeat());
+      case GET_SEAT_RANGE -> getSeatRange(event, read.getGetSeatRange());
       case GET_EVENT -> summarizeEvent(event, read.getGetEvent());
       case GET_SEAT_MAP -> getSeatMap(event.seats.layout, read.getGetSeatMap().getPageToken());
+      case LIST_CHANNELS -> event.channels.listChannels(event.seats);
+      case LIST_ACCESS_CODES ->
+          event.channels.listCodes(
+              read.getListAccessCodes(), resolveLimit(read.getListAccessCodes().getLimit()));
       case GET_HOLD -> {
         Booking hold = event.holds.get(Booking.parseId(HOLD_PREFIX, read.getGetHold().getHoldId()));
         yield hold == null
@@ -85,11 +89,15 @@ final class ModelReads {
     return createOk().setEventPage(page).build();
   }
 
-  private static Response getSeat(SeatStates seats, int seat) {
+  private static Response getSeat(EventModel event, int seat) {
+    SeatStates seats = event.seats;
     if (!seats.hasSeat(seat)) {
       return createRejection("seat_not_found");
     }
     Seat.Builder result = seats.layout.describeSeat(seat);
+    if (!event.channels.getChannel(seat).equals(ChannelModel.PUBLIC)) {
+      result.setChannel(event.channels.getChannel(seat));
+    }
     long index = seats.getBookingIndex(seat);
     switch (seats.getState(seat)) {
       case SeatStates.HELD ->
@@ -106,16 +114,21 @@ final class ModelReads {
     return createOk().setSeat(result).build();
   }
 
-  private static Response getSeatRange(SeatStates seats, GetSeatRangeRequest request) {
+  private static Response getSeatRange(EventModel event, GetSeatRangeRequest request) {
+    SeatStates seats = event.seats;
     if (!seats.hasSeat(request.getFrom())) {
       return createRejection("seat_not_found");
     }
     int count = request.getCount() > 0 ? request.getCount() : MAX_SEATS_PER_RESULT;
+    String states = seats.formatStates(request.getFrom(), count);
+    if (!request.getChannel().isEmpty()) {
+      if (!event.channels.hasChannel(request.getChannel())) {
+        return createRejection("channel_not_found");
+      }
+      states = event.channels.maskStates(states, request.getFrom(), request.getChannel());
+    }
     return createOk()
-        .setSeatRange(
-            SeatRange.newBuilder()
-                .setFrom(request.getFrom())
-                .setStates(seats.formatStates(request.getFrom(), count)))
+        .setSeatRange(SeatRange.newBuilder().setFrom(request.getFrom()).setStates(states))
         .build();
   }
 

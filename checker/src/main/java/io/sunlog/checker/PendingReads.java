@@ -134,7 +134,8 @@ final class PendingReads {
       SeatRange range = response.getSeatRange();
       String states = range.getStates();
       for (int i = 0; i < states.length() && event.seats.hasSeat(range.getFrom() + i); i++) {
-        if (event.seats.getState(range.getFrom() + i) != states.charAt(i)) {
+        if (states.charAt(i) != ChannelModel.OTHER_CHANNEL
+            && event.seats.getState(range.getFrom() + i) != states.charAt(i)) {
           return (long) range.getFrom() + i;
         }
       }

@@ -28,6 +28,8 @@ final class Requests {
           GET_SEAT_RANGE,
           GET_EVENT,
           GET_SEAT_MAP,
+          LIST_CHANNELS,
+          LIST_ACCESS_CODES,
           LIST_EVENTS,
           GET_HOLD,
           GET_ORDER,
@@ -54,6 +56,8 @@ final class Requests {
           CREATE_ORDER,
           REFUND_ORDER,
           EXCHANGE_SEATS,
+          TRANSFER_ORDER,
+          CHECK_IN,
           BLOCK_SEATS,
           UNBLOCK_SEATS,
           OPEN_EVENT,
@@ -87,6 +91,12 @@ final class Requests {
       case UNBLOCK_SEATS -> request.getUnblockSeats().getEventId();
       case CANCEL_EVENT -> request.getCancelEvent().getEventId();
       case EXCHANGE_SEATS -> request.getExchangeSeats().getEventId();
+      case TRANSFER_ORDER -> request.getTransferOrder().getEventId();
+      case CHECK_IN -> request.getCheckIn().getEventId();
+      case SET_CHANNEL -> request.getSetChannel().getEventId();
+      case SET_ACCESS_CODES -> request.getSetAccessCodes().getEventId();
+      case LIST_CHANNELS -> request.getListChannels().getEventId();
+      case LIST_ACCESS_CODES -> request.getListAccessCodes().getEventId();
       case GET_SEAT_MAP -> request.getGetSeatMap().getEventId();
       case GET_SEAT -> request.getGetSeat().getEventId();
       case GET_SEAT_RANGE -> request.getGetSeatRange().getEventId();
@@ -151,6 +161,7 @@ final class Requests {
             .getCreateHoldBuilder()
             .clearSeats()
             .addAllSeats(sortSeats(hold.getSeatsList()))
+            .setChannel(normalizeChannel(hold.getChannel()))
             .setAdjacent(hold.getSeatsCount() > 0 || !hold.hasAdjacent() || hold.getAdjacent())
             .setTtlS(getTtlSeconds(write));
       }
@@ -160,6 +171,7 @@ final class Requests {
             .getCreateOrderBuilder()
             .clearSeats()
             .addAllSeats(sortSeats(order.getSeatsList()))
+            .setChannel(normalizeChannel(order.getChannel()))
             .setAdjacent(order.getSeatsCount() > 0 || !order.hasAdjacent() || order.getAdjacent());
       }
       case PURCHASE_HOLD ->
@@ -186,6 +198,7 @@ final class Requests {
             .getExchangeSeatsBuilder()
             .clearSeats()
             .addAllSeats(sortSeats(exchange.getSeatsList()))
+            .setChannel(normalizeChannel(exchange.getChannel()))
             .setReturnedSeats(sortSeatList(exchange.getReturnedSeats()))
             .setAdjacent(
                 exchange.getSeatsCount() > 0 || !exchange.hasAdjacent() || exchange.getAdjacent())
@@ -199,6 +212,28 @@ final class Requests {
                   listWrites(write).stream()
                       .map(part -> isTransactional(part) ? normalizeWrite(part) : part)
                       .toList());
+      case TRANSFER_ORDER ->
+          builder
+              .getTransferOrderBuilder()
+              .setSeats(sortSeatList(write.getTransferOrder().getSeats()))
+              .setOrderId(normalizeId(Booking.ORDER_PREFIX, write.getTransferOrder().getOrderId()));
+      case CHECK_IN ->
+          builder
+              .getCheckInBuilder()
+              .setSeats(sortSeatList(write.getCheckIn().getSeats()))
+              .setOrderId(normalizeId(Booking.ORDER_PREFIX, write.getCheckIn().getOrderId()));
+      case SET_CHANNEL ->
+          builder
+              .getSetChannelBuilder()
+              .clearSeats()
+              .addAllSeats(sortSeats(write.getSetChannel().getSeatsList()));
+      case SET_ACCESS_CODES ->
+          builder
+              .getSetAccessCodesBuilder()
+              .setMaxUses(
+                  write.getSetAccessCodes().hasMaxUses()
+                      ? write.getSetAccessCodes().getMaxUses()
+                      : 1);
       case ADD_SECTIONS ->
           builder
               .getAddSectionsBuilder()
@@ -245,6 +280,10 @@ final class Requests {
     List<Integer> sorted = new ArrayList<>(seats);
     sorted.sort(null);
     return sorted;
+  }
+
+  private static String normalizeChannel(String channel) {
+    return channel.equals(ChannelModel.PUBLIC) ? "" : channel;
   }
 
   private static String normalizeId(String prefix, String id) {

@@ -47,7 +47,7 @@ final class SeatStates {
     int sold;
     int blocked;
 
-    private void addSeats(byte state, int count) {
+    void addSeats(byte state, int count) {
       switch (state) {
         case HELD -> held += count;
         case SOLD -> sold += count;

@@ -57,8 +57,8 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--profile",
       paramLabel = "NAME",
       description =
-          "The mix of faults: standard (default), rollbacks, stale-reads, scheduled-sales or"
-              + " transactions.")
+          "The mix of faults: standard (default), rollbacks, presales, stale-reads, scheduled-sales"
+              + " or transactions.")
   private String profileName = "standard";
 
   @Option(
@@ -104,12 +104,13 @@ final class SimulateCommand implements Callable<Integer> {
       case "rollbacks" -> FaultProfile.ROLLBACKS;
       case "stale-reads" -> FaultProfile.STALE_READS;
       case "transactions" -> FaultProfile.TRANSACTIONS;
+      case "presales" -> FaultProfile.PRESALES;
       case "scheduled-sales" -> FaultProfile.SCHEDULED_SALES;
       default ->
           throw new ParameterException(
               spec.commandLine(),
-              "--profile must be standard, rollbacks, stale-reads, scheduled-sales or transactions,"
-                  + " but is "
+              "--profile must be standard, rollbacks, presales, stale-reads, scheduled-sales or"
+                  + " transactions, but is "
                   + profileName);
     };
   }

@@ -1,6 +1,7 @@
 package io.sunlog.cli;
 
 import io.sunlog.cli.deployment.InitCommand;
+import io.sunlog.cli.inventory.ChannelCommand;
 import io.sunlog.cli.inventory.EventCommand;
 import io.sunlog.cli.inventory.HoldCommand;
 import io.sunlog.cli.inventory.OrderCommand;
@@ -136,6 +137,7 @@ public final class SunlogCommand {
             LogCommand.class,
             EventCommand.class,
             SeatCommand.class,
+            ChannelCommand.class,
             HoldCommand.class,
             TransactionCommand.class,
             OrderCommand.class);

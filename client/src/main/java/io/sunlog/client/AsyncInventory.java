@@ -4,12 +4,18 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
+import io.sunlog.api.v1.AccessCodePage;
+import io.sunlog.api.v1.AccessCodesResult;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.AddedSections;
 import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.BlockResult;
 import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.CancelEventRequest;
+import io.sunlog.api.v1.ChannelList;
+import io.sunlog.api.v1.ChannelResult;
+import io.sunlog.api.v1.CheckInRequest;
+import io.sunlog.api.v1.CheckInResult;
 import io.sunlog.api.v1.CloseEventRequest;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
@@ -30,6 +36,8 @@ import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListAccessCodesRequest;
+import io.sunlog.api.v1.ListChannelsRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -50,7 +58,11 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.SetAccessCodesRequest;
+import io.sunlog.api.v1.SetChannelRequest;
 import io.sunlog.api.v1.TransactionResult;
+import io.sunlog.api.v1.TransferOrderRequest;
+import io.sunlog.api.v1.TransferResult;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.Duration;
@@ -265,6 +277,43 @@ public final class AsyncInventory {
   public CompletableFuture<Result<SeatRange>> getSeatRange(String eventId, int from, int count) {
     var request =
         GetSeatRangeRequest.newBuilder().setEventId(eventId).setFrom(from).setCount(count);
+    return execute(Request.newBuilder().setGetSeatRange(request), Response::getSeatRange);
+  }
+
+  /** Moves seats of an order to a new order of another buyer, without freeing them. */
+  public CompletableFuture<Result<TransferResult>> transferOrder(TransferOrderRequest request) {
+    return execute(Request.newBuilder().setTransferOrder(request), Response::getTransferResult);
+  }
+
+  /** Admits seats of an order, all or none, and each only once. */
+  public CompletableFuture<Result<CheckInResult>> checkInSeats(CheckInRequest request) {
+    return execute(Request.newBuilder().setCheckIn(request), Response::getCheckInResult);
+  }
+
+  /** Creates or changes a channel, and moves seats to it. */
+  public CompletableFuture<Result<ChannelResult>> setChannel(SetChannelRequest request) {
+    return execute(Request.newBuilder().setSetChannel(request), Response::getChannelResult);
+  }
+
+  /** Creates access codes for a channel, or replaces their settings. */
+  public CompletableFuture<Result<AccessCodesResult>> setAccessCodes(
+      SetAccessCodesRequest request) {
+    return execute(Request.newBuilder().setSetAccessCodes(request), Response::getAccessCodesResult);
+  }
+
+  /** Reads the channels of an event, with their seat counts. */
+  public CompletableFuture<Result<ChannelList>> listChannels(String eventId) {
+    var request = ListChannelsRequest.newBuilder().setEventId(eventId);
+    return execute(Request.newBuilder().setListChannels(request), Response::getChannelList);
+  }
+
+  /** Reads a page of the access codes, or one code, with the uses. */
+  public CompletableFuture<Result<AccessCodePage>> listAccessCodes(ListAccessCodesRequest request) {
+    return execute(Request.newBuilder().setListAccessCodes(request), Response::getAccessCodePage);
+  }
+
+  /** Reads the states of a range of seats, optionally only those of one channel. */
+  public CompletableFuture<Result<SeatRange>> getSeatRange(GetSeatRangeRequest request) {
     return execute(Request.newBuilder().setGetSeatRange(request), Response::getSeatRange);
   }
 

@@ -2,10 +2,16 @@ package io.sunlog.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import io.sunlog.api.v1.AccessCodePage;
+import io.sunlog.api.v1.AccessCodesResult;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.AddedSections;
 import io.sunlog.api.v1.BlockResult;
 import io.sunlog.api.v1.BlockSeatsRequest;
+import io.sunlog.api.v1.ChannelList;
+import io.sunlog.api.v1.ChannelResult;
+import io.sunlog.api.v1.CheckInRequest;
+import io.sunlog.api.v1.CheckInResult;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
@@ -13,9 +19,11 @@ import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ExchangeResult;
 import io.sunlog.api.v1.ExchangeSeatsRequest;
+import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListAccessCodesRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -33,7 +41,11 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
+import io.sunlog.api.v1.SetAccessCodesRequest;
+import io.sunlog.api.v1.SetChannelRequest;
 import io.sunlog.api.v1.TransactionResult;
+import io.sunlog.api.v1.TransferOrderRequest;
+import io.sunlog.api.v1.TransferResult;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.api.v1.UpdateEventRequest;
 import java.time.Duration;
@@ -181,6 +193,41 @@ public final class Inventory {
   /** Reads the states of {@code count} seats, starting at seat {@code from}. */
   public Result<SeatRange> getSeatRange(String eventId, int from, int count) {
     return client.waitForResult(() -> operations.getSeatRange(eventId, from, count));
+  }
+
+  /** Moves seats of an order to a new order of another buyer, without freeing them. */
+  public Result<TransferResult> transferOrder(TransferOrderRequest request) {
+    return client.waitForResult(() -> operations.transferOrder(request));
+  }
+
+  /** Admits seats of an order, all or none, and each only once. */
+  public Result<CheckInResult> checkInSeats(CheckInRequest request) {
+    return client.waitForResult(() -> operations.checkInSeats(request));
+  }
+
+  /** Creates or changes a channel, and moves seats to it. */
+  public Result<ChannelResult> setChannel(SetChannelRequest request) {
+    return client.waitForResult(() -> operations.setChannel(request));
+  }
+
+  /** Creates access codes for a channel, or replaces their settings. */
+  public Result<AccessCodesResult> setAccessCodes(SetAccessCodesRequest request) {
+    return client.waitForResult(() -> operations.setAccessCodes(request));
+  }
+
+  /** Reads the channels of an event, with their seat counts. */
+  public Result<ChannelList> listChannels(String eventId) {
+    return client.waitForResult(() -> operations.listChannels(eventId));
+  }
+
+  /** Reads a page of the access codes, or one code, with the uses. */
+  public Result<AccessCodePage> listAccessCodes(ListAccessCodesRequest request) {
+    return client.waitForResult(() -> operations.listAccessCodes(request));
+  }
+
+  /** Reads the states of a range of seats, optionally only those of one channel. */
+  public Result<SeatRange> getSeatRange(GetSeatRangeRequest request) {
+    return client.waitForResult(() -> operations.getSeatRange(request));
   }
 
   /** Reads the seat counts of an event, without its sections and categories. */

@@ -68,6 +68,13 @@ final class ByteReader {
     return (int) value;
   }
 
+  /** Moves past the next number if it is 0, and returns whether it is. */
+  boolean skipZero() {
+    boolean zero = position < bytes.length && bytes[position] == 0;
+    position += zero ? 1 : 0;
+    return zero;
+  }
+
   boolean readBoolean() {
     return readNumber() != 0;
   }

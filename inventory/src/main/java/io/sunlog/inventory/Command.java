@@ -32,6 +32,8 @@ public sealed interface Command {
 
     SeatSelection selection();
 
+    SeatAccess access();
+
     /** Returns whether the command takes blocked seats instead of free ones. */
     default boolean fromBlocked() {
       return false;
@@ -141,8 +143,13 @@ public sealed interface Command {
   }
 
   /** Holds seats for at least {@code ttlSeconds}. */
-  record CreateHold(String eventId, String buyer, SeatSelection selection, int ttlSeconds)
+  record CreateHold(
+      String eventId, String buyer, SeatSelection selection, int ttlSeconds, SeatAccess access)
       implements SeatRequest {
+    public CreateHold(String eventId, String buyer, SeatSelection selection, int ttlSeconds) {
+      this(eventId, buyer, selection, ttlSeconds, SeatAccess.PUBLIC);
+    }
+
     public CreateHold {
       Limits.checkEventId(eventId);
       Limits.checkBuyer(buyer);
@@ -156,8 +163,18 @@ public sealed interface Command {
       String buyer,
       SeatSelection selection,
       String paymentReference,
-      boolean fromBlocked)
+      boolean fromBlocked,
+      SeatAccess access)
       implements SeatRequest {
+    public CreateOrder(
+        String eventId,
+        String buyer,
+        SeatSelection selection,
+        String paymentReference,
+        boolean fromBlocked) {
+      this(eventId, buyer, selection, paymentReference, fromBlocked, SeatAccess.PUBLIC);
+    }
+
     public CreateOrder(
         String eventId, String buyer, SeatSelection selection, String paymentReference) {
       this(eventId, buyer, selection, paymentReference, false);
@@ -226,8 +243,28 @@ public sealed interface Command {
       int[] returnedSeats,
       SeatSelection selection,
       String paymentReference,
-      boolean fromBlocked)
+      boolean fromBlocked,
+      SeatAccess access)
       implements SeatRequest {
+    public ExchangeSeats(
+        String eventId,
+        String buyer,
+        long orderId,
+        int[] returnedSeats,
+        SeatSelection selection,
+        String paymentReference,
+        boolean fromBlocked) {
+      this(
+          eventId,
+          buyer,
+          orderId,
+          returnedSeats,
+          selection,
+          paymentReference,
+          fromBlocked,
+          SeatAccess.PUBLIC);
+    }
+
     public ExchangeSeats(
         String eventId,
         String buyer,
@@ -244,6 +281,73 @@ public sealed interface Command {
       Limits.checkBuyer(buyer);
       Limits.checkSeats("returned_seats", returnedSeats);
       Limits.checkText("payment_reference", paymentReference, 0, Limits.MAX_TEXT_BYTES);
+    }
+  }
+
+  /**
+   * Moves {@code seats} of an order, or all if that is empty, to a new order of {@code toBuyer}.
+   */
+  record TransferOrder(String eventId, String buyer, long orderId, String toBuyer, int[] seats)
+      implements EventCommand {
+    public TransferOrder {
+      Limits.checkEventId(eventId);
+      Limits.checkBuyer(buyer);
+      Limits.checkText("to_buyer", toBuyer, 1, Limits.MAX_TEXT_BYTES);
+      Limits.checkSeats("seats", seats);
+    }
+  }
+
+  /**
+   * Admits {@code seats} of an order, or all if that is empty. The {@code gate} is for readers of
+   * the log.
+   */
+  record CheckIn(String eventId, long orderId, int[] seats, String gate) implements EventCommand {
+    public CheckIn {
+      Limits.checkEventId(eventId);
+      Limits.checkSeats("seats", seats);
+      Limits.checkText("gate", gate, 0, Limits.MAX_TEXT_BYTES);
+    }
+  }
+
+  /**
+   * Creates or changes a channel, and moves {@code seats}, or those of {@code fromChannel}, to it.
+   * A null setting keeps its value.
+   */
+  record SetChannel(
+      String eventId,
+      String name,
+      @Nullable SeatSet seats,
+      String fromChannel,
+      @Nullable Boolean presale,
+      @Nullable Boolean codeRequired)
+      implements EventCommand {
+    public SetChannel {
+      Limits.checkEventId(eventId);
+      Limits.checkEventId("name", name);
+      if (name.equals(SeatAccess.PUBLIC_CHANNEL) && (presale != null || codeRequired != null)) {
+        throw new IllegalArgumentException("name \"public\" excludes presale and code_required");
+      }
+      if (!fromChannel.isEmpty()) {
+        checkPrivateChannel("from_channel", fromChannel);
+      }
+      if (seats != null) {
+        checkChannelSeats(seats, fromChannel);
+      }
+    }
+  }
+
+  /** Creates or replaces access codes, each of which may have {@code maxUses} seats at a time. */
+  record SetAccessCodes(String eventId, List<String> codes, String channel, int maxUses)
+      implements EventCommand {
+    public SetAccessCodes {
+      Limits.checkEventId(eventId);
+      Limits.checkRange("the number of codes", codes.size(), 1, Limits.MAX_REQUEST_ACCESS_CODES);
+      for (String code : codes) {
+        Limits.checkText("codes", code, 1, Limits.MAX_ACCESS_CODE_BYTES);
+      }
+      Limits.checkDistinctNames("codes", codes, code -> code);
+      checkPrivateChannel("channel", channel);
+      Limits.checkRange("max_uses", maxUses, 0, Limits.MAX_CHANNEL_SEATS);
     }
   }
 
@@ -290,6 +394,8 @@ public sealed interface Command {
           || write instanceof ReleaseHold
           || write instanceof ExtendHold
           || write instanceof RefundOrder
+          || write instanceof TransferOrder
+          || write instanceof CheckIn
           || write instanceof SetBlocked
           || write instanceof SetOnSale;
     }
@@ -299,6 +405,26 @@ public sealed interface Command {
   record AppendRecord(byte[] data) implements Command {
     public AppendRecord {
       Limits.checkRange("the length of data", data.length, 0, Limits.MAX_RECORD_BYTES);
+    }
+  }
+
+  private static void checkPrivateChannel(String field, String name) {
+    Limits.checkEventId(field, name);
+    if (name.equals(SeatAccess.PUBLIC_CHANNEL)) {
+      throw new IllegalArgumentException(field + " must not be \"public\"");
+    }
+  }
+
+  private static void checkChannelSeats(SeatSet seats, String fromChannel) {
+    if (!fromChannel.isEmpty()) {
+      throw new IllegalArgumentException(
+          "seats and count exclude from_channel, but from_channel is "
+              + Limits.quoteText(fromChannel));
+    }
+    String field = seats instanceof SeatSet.Interval ? "from + count - 1" : "seats";
+    for (long start : seats.getIntervalStarts()) {
+      Limits.checkRange(
+          field, start + seats.getIntervalLength() - 1, 0, Limits.MAX_CHANNEL_SEATS - 1);
     }
   }
 

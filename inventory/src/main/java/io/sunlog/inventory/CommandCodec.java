@@ -63,6 +63,15 @@ public final class CommandCodec {
   private static final int SET_ON_SALE_AS_SCHEDULED = 25;
   private static final int TRANSACTION = 26;
 
+  // The types of inventory version 3 for channels and tickets.
+  static final int CREATE_HOLD_IN_CHANNEL = 36;
+  static final int CREATE_ORDER_IN_CHANNEL = 37;
+  private static final int EXCHANGE_IN_CHANNEL = 38;
+  private static final int SET_CHANNEL = 39;
+  private static final int SET_ACCESS_CODES = 40;
+  private static final int TRANSFER_ORDER = 41;
+  private static final int CHECK_IN = 42;
+
   /** A longer command names many seats. */
   private static final int MAX_SMALL_COMMAND_BYTES = 512;
 
@@ -84,6 +93,11 @@ public final class CommandCodec {
               CREATE_HOLD_IN_CATEGORY,
               CREATE_ORDER_IN_CATEGORY,
               REFUND_SEATS,
+              CREATE_HOLD_IN_CHANNEL,
+              CREATE_ORDER_IN_CHANNEL,
+              EXCHANGE_IN_CHANNEL,
+              TRANSFER_ORDER,
+              CHECK_IN,
               EXCHANGE_SEATS ->
               true;
           default -> false;
@@ -103,9 +117,13 @@ public final class CommandCodec {
           case SetOnSale set -> startCommand(SET_ON_SALE, set).writeBoolean(set.onSale());
           case DeleteEvent delete ->
               startCommand(delete.force() ? FORCE_DELETE_EVENT : DELETE_EMPTY_EVENT, delete);
+          case CreateHold hold when !hold.access().isPublic() ->
+              ChannelCodec.writeRequest(startCommand(CREATE_HOLD_IN_CHANNEL, hold), hold);
           case CreateHold hold ->
               startSeatRequest(CREATE_HOLD, CREATE_HOLD_IN_CATEGORY, hold)
                   .writeNumber(hold.ttlSeconds());
+          case CreateOrder order when !order.access().isPublic() ->
+              ChannelCodec.writeRequest(startCommand(CREATE_ORDER_IN_CHANNEL, order), order);
           case CreateOrder order ->
               startSeatRequest(
                       order.fromBlocked() ? CREATE_ORDER_FROM_BLOCKED : CREATE_ORDER,
@@ -127,11 +145,28 @@ public final class CommandCodec {
                   .writeNumber(extend.holdId())
                   .writeNumber(extend.ttlSeconds());
           case RefundOrder refund -> writeRefund(refund);
+          case ExchangeSeats exchange when !exchange.access().isPublic() ->
+              ChannelCodec.writeRequest(startCommand(EXCHANGE_IN_CHANNEL, exchange), exchange);
           case ExchangeSeats exchange -> writeExchange(exchange);
           case AddSections add -> add.plan().writeTo(startCommand(ADD_SECTIONS, add));
           case SetBlocked set ->
               writeSeatSet(startCommand(SET_BLOCKED, set).writeBoolean(set.blocked()), set.seats())
                   .writeText(set.note());
+          case Command.SetChannel set ->
+              ChannelCodec.writeChannel(startCommand(SET_CHANNEL, set), set);
+          case Command.SetAccessCodes set ->
+              ChannelCodec.writeCodes(startCommand(SET_ACCESS_CODES, set), set);
+          case Command.TransferOrder transfer ->
+              startCommand(TRANSFER_ORDER, transfer)
+                  .writeText(transfer.buyer())
+                  .writeNumber(transfer.orderId())
+                  .writeText(transfer.toBuyer())
+                  .writeSeats(transfer.seats());
+          case Command.CheckIn checkIn ->
+              startCommand(CHECK_IN, checkIn)
+                  .writeNumber(checkIn.orderId())
+                  .writeSeats(checkIn.seats())
+                  .writeText(checkIn.gate());
           case CancelEvent cancel -> startCommand(CANCEL_EVENT, cancel);
           case ExpireHolds expire -> startCommand(EXPIRE_HOLDS, expire).writeIds(expire.holdIds());
           case Command.Transaction transaction -> writeTransaction(transaction);
@@ -196,6 +231,20 @@ public final class CommandCodec {
           case ADD_SECTIONS -> new AddSections(eventId, SeatPlan.readFrom(reader));
           case SET_BLOCKED ->
               new SetBlocked(eventId, reader.readBoolean(), readSeatSet(reader), reader.readText());
+          case CREATE_HOLD_IN_CHANNEL, CREATE_ORDER_IN_CHANNEL, EXCHANGE_IN_CHANNEL ->
+              ChannelCodec.readRequest(type, eventId, reader);
+          case SET_CHANNEL -> ChannelCodec.readChannel(eventId, reader);
+          case SET_ACCESS_CODES -> ChannelCodec.readCodes(eventId, reader);
+          case TRANSFER_ORDER ->
+              new Command.TransferOrder(
+                  eventId,
+                  reader.readText(),
+                  reader.readNumber(),
+                  reader.readText(),
+                  reader.readSeats());
+          case CHECK_IN ->
+              new Command.CheckIn(
+                  eventId, reader.readNumber(), reader.readSeats(), reader.readText());
           case CANCEL_EVENT -> new CancelEvent(eventId);
           case CREATE_SCHEDULED_EVENT ->
               new CreateEvent(
@@ -352,7 +401,7 @@ public final class CommandCodec {
         .writeText(exchange.paymentReference());
   }
 
-  private static ByteWriter writeSeatSet(ByteWriter writer, SeatSet seats) {
+  static ByteWriter writeSeatSet(ByteWriter writer, SeatSet seats) {
     return switch (seats) {
       case Named named -> writer.writeBoolean(true).writeSeats(named.seats());
       case Interval interval ->
@@ -360,7 +409,7 @@ public final class CommandCodec {
     };
   }
 
-  private static SeatSet readSeatSet(ByteReader reader) {
+  static SeatSet readSeatSet(ByteReader reader) {
     return reader.readBoolean()
         ? new Named(reader.readSeats())
         : new Interval(reader.readInt(), reader.readInt());
@@ -370,7 +419,7 @@ public final class CommandCodec {
     return ByteWriter.startMessage(type).writeText(command.eventId());
   }
 
-  private static ByteWriter writeSelection(
+  static ByteWriter writeSelection(
       ByteWriter writer, SeatSelection selection, boolean withCategory) {
     return switch (selection) {
       case Named named -> writer.writeBoolean(true).writeSeats(named.seats());
@@ -385,7 +434,7 @@ public final class CommandCodec {
     };
   }
 
-  private static SeatSelection readSelection(ByteReader reader, boolean withCategory) {
+  static SeatSelection readSelection(ByteReader reader, boolean withCategory) {
     return reader.readBoolean()
         ? new Named(reader.readSeats())
         : new BestAvailable(

@@ -25,12 +25,24 @@ final class CommandIds {
               exchange.returnedSeats(),
               exchange.selection(),
               exchange.paymentReference(),
-              exchange.fromBlocked());
+              exchange.fromBlocked(),
+              exchange.access());
+      case Command.TransferOrder(
+              String eventId,
+              String buyer,
+              long orderId,
+              String toBuyer,
+              int[] seats) ->
+          new Command.TransferOrder(eventId, buyer, replaceId.applyAsLong(orderId), toBuyer, seats);
+      case Command.CheckIn(String eventId, long orderId, int[] seats, String gate) ->
+          new Command.CheckIn(eventId, replaceId.applyAsLong(orderId), seats, gate);
       case Command.ExpireHolds(String eventId, long[] holdIds) ->
           new Command.ExpireHolds(eventId, Arrays.stream(holdIds).map(replaceId).toArray());
       case Command.CreateEvent _,
           Command.AddSections _,
           Command.SetBlocked _,
+          Command.SetChannel _,
+          Command.SetAccessCodes _,
           Command.CancelEvent _,
           Command.SetOnSale _,
           Command.SetOnSaleAsScheduled _,

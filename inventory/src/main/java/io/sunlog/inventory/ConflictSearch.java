@@ -100,10 +100,21 @@ final class ConflictSearch {
       searchList(writes.getSettingWrites(), command -> command instanceof CreateEvent);
     } else {
       searchList(writes.getSettingWrites(), command -> command instanceof DeleteEvent);
+      if (!(query instanceof GetReservation
+          || query instanceof ListReservations
+          || query instanceof GetSeatMap)) {
+        // The tests of seats and counts assume that no seat changes its channel.
+        searchList(writes.getSettingWrites(), command -> command instanceof Command.SetChannel);
+      }
       switch (query) {
         case GetSeat get -> searchSeats(event, get.seat(), 1);
         case GetSeatRange get -> searchSeats(event, get.from(), get.count());
-        case GetEvent _ -> searchAll(command -> changesSummary(event, command));
+        case GetEvent _, Query.ListChannels _ ->
+            searchAll(command -> changesSummary(event, command));
+        case Query.ListAccessCodes _ ->
+            searchAll(
+                command ->
+                    command instanceof Command.SetAccessCodes || changesSummary(event, command));
         case GetReservation get -> searchReservation(get, appliedIndex);
         case ListReservations list -> searchAll(command -> canChangeList(event, list, command));
         case GetSeatMap _ -> searchList(writes.getSectionWrites(), _ -> true);
@@ -134,7 +145,9 @@ final class ConflictSearch {
     if (hasLaterWrites(writes.getBlockWrites())) {
       searchList(writes.getBlockWrites(), ALL_SEATS, new BlockTest(from, to));
     }
-    boolean canSell = event.isOnSale() || !lists.isEmpty(writes.getSettingWrites());
+    Channels channels = seats.findChannels();
+    boolean canSell =
+        event.isOnSale() || channels != null || !lists.isEmpty(writes.getSettingWrites());
     ObservedRange range = new ObservedRange(seats, pending, writes, from, to);
     boolean hasFreeSeat = false;
     for (int word = from / Long.SIZE; word * Long.SIZE < to; word++) {
@@ -146,6 +159,9 @@ final class ConflictSearch {
       if (canSell && takenBits != rangeBits) {
         hasFreeSeat = true;
         searchList(writes.findWritesOfWord(word), rangeBits & ~takenBits, new NamedSeatTest(range));
+        if (channels != null && (rangeBits & ~takenBits & channels.getAssignedBits(word)) != 0) {
+          searchList(writes.getChannelSearches(), _ -> true);
+        }
       }
     }
     if (hasFreeSeat) {
@@ -159,7 +175,9 @@ final class ConflictSearch {
     for (long rest = seatBits; rest != 0; rest &= rest - 1) {
       long owner = seats.getOwner(word * Long.SIZE + Long.numberOfTrailingZeros(rest));
       if (owner != previousOwner) {
-        searchList(writes.findWritesOfOwner(owner), command -> !(command instanceof ExtendHold));
+        searchList(
+            writes.findWritesOfOwner(owner),
+            command -> !(command instanceof ExtendHold || command instanceof Command.CheckIn));
       }
       previousOwner = owner;
     }
@@ -212,7 +230,17 @@ final class ConflictSearch {
     return switch (command) {
       case SetOnSale set -> set.onSale() != event.isOnSale() || event.getTimes().hasOpening();
       case SetOnSaleAsScheduled _, UpdateEvent _ -> true;
-      case CreateEvent _, DeleteEvent _, ExtendHold _ -> false;
+      case CreateEvent _,
+          DeleteEvent _,
+          ExtendHold _,
+          Command.CheckIn _,
+          Command.SetChannel _,
+          Command.SetAccessCodes _ ->
+          false;
+      // A pending refund of its new order would change the summary.
+      case Command.TransferOrder transfer ->
+          event.getTable(ReservationKind.ORDER).containsId(transfer.orderId());
+      case SeatRequest request when !request.access().isPublic() -> !event.isCancelled();
       case SeatRequest request when request.fromBlocked() -> event.acceptsRequest(request);
       case ExchangeSeats exchange ->
           event.isOnSale() && event.getTable(ReservationKind.ORDER).containsId(exchange.orderId());
@@ -254,6 +282,13 @@ final class ConflictSearch {
       case ReleaseHold release -> listsHolds && query.includesBuyer(release.buyer());
       case ExtendHold extend -> listsHolds && query.includesBuyer(extend.buyer());
       case RefundOrder refund -> !listsHolds && query.includesBuyer(refund.buyer());
+      case Command.TransferOrder transfer ->
+          !listsHolds
+              && (query.includesBuyer(transfer.buyer()) || query.includesBuyer(transfer.toBuyer()));
+      case Command.CheckIn checkIn ->
+          !listsHolds
+              && (buyer.isEmpty()
+                  || event.getTable(ReservationKind.ORDER).isOwnedBy(checkIn.orderId(), buyer));
       case ExpireHolds _ ->
           listsHolds
               && (buyer.isEmpty()
@@ -266,6 +301,8 @@ final class ConflictSearch {
           DeleteEvent _,
           AddSections _,
           CancelEvent _,
+          Command.SetChannel _,
+          Command.SetAccessCodes _,
           SetBlocked _ ->
           false;
     };
@@ -283,7 +320,9 @@ final class ConflictSearch {
   private static boolean isCreating(EventCommand command, ReservationKind kind) {
     return kind == ReservationKind.HOLD
         ? command instanceof CreateHold
-        : command instanceof CreateOrder || command instanceof PurchaseHold;
+        : command instanceof CreateOrder
+            || command instanceof PurchaseHold
+            || command instanceof Command.TransferOrder;
   }
 
   /** Returns whether the search may examine {@code writeCount} more writes, and counts them. */

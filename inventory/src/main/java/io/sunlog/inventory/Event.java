@@ -1,5 +1,6 @@
 package io.sunlog.inventory;
 
+import io.sunlog.inventory.ChannelRules.Permission;
 import io.sunlog.inventory.Command.CreateHold;
 import io.sunlog.inventory.Command.CreateOrder;
 import io.sunlog.inventory.Command.ExchangeSeats;
@@ -35,7 +36,19 @@ import org.jspecify.annotations.Nullable;
 /** The state and the write rules of one event. */
 final class Event {
   /** An order's seats, divided into those that a command gives up and the others. */
-  private record OrderSplit(Reservation order, int[] returned, int[] kept) {}
+  record OrderSplit(Reservation order, int[] returned, int[] kept) {
+    /** Returns null unless {@code order} has {@code returnedSeats}. Empty stands for all. */
+    static @Nullable OrderSplit splitSeats(Reservation order, int[] returnedSeats) {
+      if (returnedSeats.length == 0) {
+        return new OrderSplit(order, order.seats(), SortedSeats.NONE);
+      }
+      int[] returned = Named.sortSeats(returnedSeats);
+      int[] kept = SortedSeats.subtractSeats(order.seats(), returned);
+      return kept.length + returned.length == order.seats().length
+          ? new OrderSplit(order, returned, kept)
+          : null;
+    }
+  }
 
   private final String id;
   private final int maxSeatsPerBuyer;
@@ -112,6 +125,10 @@ final class Event {
     expiredHolds.captureIds(parts);
     holds.capturePages(parts);
     orders.capturePages(parts);
+    Channels channels = seats.findChannels();
+    if (channels != null) {
+      channels.captureParts(parts);
+    }
     return parts;
   }
 
@@ -122,6 +139,8 @@ final class Event {
       case BLOCKED_SEATS -> seats.restoreBlocked(SnapshotPart.readBody(input));
       case HOLD_PAGE -> holds.restorePage(input);
       case ORDER_PAGE -> orders.restorePage(input);
+      case CHANNELS -> seats.getOrCreateChannels().restoreChannels(SnapshotPart.readBody(input));
+      case ACCESS_CODE_PAGE -> seats.getOrCreateChannels().getCodes().restorePage(input);
       default -> throw new IllegalArgumentException("a part of kind " + kind + " is in an event");
     }
   }
@@ -135,6 +154,10 @@ final class Event {
   void indexRestoredParts() {
     holds.indexRestoredPages(seats::setOwner);
     orders.indexRestoredPages((sold, orderId) -> seats.setOwner(sold, -orderId));
+    Channels channels = seats.findChannels();
+    if (channels != null) {
+      channels.getCodes().indexRestoredPages(channels.getCount());
+    }
   }
 
   private EventSettings createSettingsPart() {
@@ -289,9 +312,19 @@ final class Event {
       if (split == null) {
         return rejectOrderCommand(exchange.orderId(), exchange.buyer());
       }
+      if (TicketStates.hasCheckIn(split.order(), split.returned())) {
+        return new Rejected(Rejection.ALREADY_CHECKED_IN);
+      }
     }
-    if (!acceptsRequest(request)) {
-      return new Rejected(cancelled ? Rejection.EVENT_CANCELLED : Rejection.EVENT_CLOSED);
+    Permission permission = ChannelRules.resolveAccess(seats, request.access());
+    if (cancelled) {
+      return new Rejected(Rejection.EVENT_CANCELLED);
+    }
+    if (permission.rejection() != null) {
+      return new Rejected(permission.rejection());
+    }
+    if (!acceptsRequest(request) && !permission.presale()) {
+      return new Rejected(Rejection.EVENT_CLOSED);
     }
     int[] selected;
     switch (request.selection()) {
@@ -301,6 +334,9 @@ final class Event {
           return new Rejected(Rejection.SEAT_NOT_FOUND);
         }
         int[] needed = split == null ? sorted : SortedSeats.subtractSeats(sorted, split.returned());
+        if (!permission.includesSeats(seats, needed)) {
+          return new Rejected(Rejection.WRONG_CHANNEL);
+        }
         boolean available =
             request.fromBlocked()
                 ? Arrays.stream(needed).allMatch(seats::isBlocked)
@@ -308,7 +344,7 @@ final class Event {
         selected = available ? sorted : null;
       }
       case BestAvailable best -> {
-        selected = seats.findBestAvailable(best);
+        selected = permission.getSearch(seats).findBestAvailable(best);
         Rejection unknownName = selected == null ? findUnknownName(best) : null;
         if (unknownName != null) {
           return new Rejected(unknownName);
@@ -323,11 +359,14 @@ final class Event {
     if (split != null && split.kept().length + count > Limits.MAX_SEATS_PER_WRITE) {
       return new Rejected(Rejection.CAPACITY_EXCEEDED);
     }
+    if (permission.codeNumber() != 0 && exceedsMaxUses(permission, request.selection(), split)) {
+      return new Rejected(Rejection.CODE_EXHAUSTED);
+    }
     if (selected == null) {
       return new Rejected(Rejection.SEAT_UNAVAILABLE);
     }
     return mayGrow
-        ? assignSeats(index, timeMillis, request, selected, split)
+        ? assignSeats(index, timeMillis, request, selected, split, permission.codeNumber())
         : new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
   }
 
@@ -348,11 +387,14 @@ final class Event {
     holds.removeReservation(hold);
     cancelExpiry(hold);
     return addOrder(
-        index,
-        hold.buyer(),
-        hold.seats(),
-        command.paymentReference(),
-        version == 1 ? 0 : hold.id());
+        new Reservation(
+            index,
+            hold.buyer(),
+            hold.seats(),
+            0,
+            command.paymentReference(),
+            version == 1 ? 0 : hold.id(),
+            hold.ticketStates()));
   }
 
   Result releaseHold(ReleaseHold command, int version) {
@@ -375,7 +417,8 @@ final class Event {
     long deadlineMillis =
         Math.max(hold.deadlineMillis(), timeMillis + 1000L * command.ttlSeconds());
     Reservation extended =
-        new Reservation(hold.id(), hold.buyer(), hold.seats(), deadlineMillis, "");
+        new Reservation(
+            hold.id(), hold.buyer(), hold.seats(), deadlineMillis, "", 0, hold.ticketStates());
     holds.replaceReservation(extended);
     cancelExpiry(hold);
     scheduleExpiry(extended);
@@ -388,15 +431,20 @@ final class Event {
       return rejectOrderCommand(command.orderId(), command.buyer());
     }
     Reservation order = split.order();
-    if (split.kept().length == 0) {
-      orders.removeReservation(order);
-    } else {
-      orders.replaceSeats(order, split.kept());
-    }
+    shrinkOrder(split);
     seats.setOwner(split.returned(), 0);
     return version == 1 && command.seats().length == 0
         ? new Done()
         : new Refunded(order.id(), split.returned(), split.kept(), order.paymentReference());
+  }
+
+  /** Leaves the order only its kept seats. The caller gives the others their next owner. */
+  void shrinkOrder(OrderSplit split) {
+    if (split.kept().length == 0) {
+      orders.removeReservation(split.order());
+    } else {
+      orders.replaceSeats(split.order(), split.kept());
+    }
   }
 
   Result expireHolds(long timeMillis, ExpireHolds command, int version) {
@@ -424,10 +472,27 @@ final class Event {
         : null;
   }
 
-  private boolean exceedsBuyerLimit(String buyer, int addedCount) {
+  boolean exceedsBuyerLimit(String buyer, int addedCount) {
     return maxSeatsPerBuyer != 0
         && holds.countSeatsOfBuyer(buyer) + orders.countSeatsOfBuyer(buyer) + addedCount
             > maxSeatsPerBuyer;
+  }
+
+  /** A seat that an exchange returns and names again keeps its code. */
+  private boolean exceedsMaxUses(
+      Permission permission, SeatSelection selection, @Nullable OrderSplit split) {
+    int useCount = ChannelRules.countUses(this, permission.codeNumber()) + selection.count();
+    if (split != null) {
+      int[] freed =
+          selection instanceof Named named
+              ? SortedSeats.subtractSeats(split.returned(), Named.sortSeats(named.seats()))
+              : split.returned();
+      useCount -=
+          split.returned().length
+              - freed.length
+              + TicketStates.countUses(split.order(), freed, permission.codeNumber());
+    }
+    return useCount > permission.maxUses();
   }
 
   private Result assignSeats(
@@ -435,47 +500,49 @@ final class Event {
       long timeMillis,
       SeatRequest request,
       int[] selected,
-      @Nullable OrderSplit split) {
+      @Nullable OrderSplit split,
+      int codeNumber) {
     if (request.fromBlocked()) {
       seats.setBlocked(new Named(selected), false);
     }
     return switch (request) {
-      case CreateHold hold -> addHold(index, timeMillis, hold, selected);
+      case CreateHold hold -> addHold(index, timeMillis, hold, selected, codeNumber);
       case CreateOrder order ->
-          addOrder(index, order.buyer(), selected, order.paymentReference(), 0);
-      case ExchangeSeats _ -> exchangeSeats(Objects.requireNonNull(split), selected);
+          addOrder(
+              new Reservation(
+                  index,
+                  order.buyer(),
+                  selected,
+                  0,
+                  order.paymentReference(),
+                  0,
+                  TicketStates.createStates(selected.length, codeNumber)));
+      case ExchangeSeats _ -> exchangeSeats(Objects.requireNonNull(split), selected, codeNumber);
     };
   }
 
-  private Result exchangeSeats(OrderSplit split, int[] selected) {
+  private Result exchangeSeats(OrderSplit split, int[] selected, int codeNumber) {
     Reservation order = split.order();
     int[] sold = SortedSeats.subtractSeats(selected, split.returned());
     int[] freed = SortedSeats.subtractSeats(split.returned(), selected);
     int[] orderSeats = SortedSeats.mergeSeats(split.kept(), selected);
-    orders.replaceSeats(order, orderSeats);
+    orders.replaceSeats(
+        order, orderSeats, TicketStates.selectStates(order, orderSeats, codeNumber));
     seats.setOwner(sold, -order.id());
     seats.setOwner(freed, 0);
     return new Exchanged(order.id(), orderSeats, freed, sold, order.paymentReference());
   }
 
   /** Returns null unless {@code buyer} has the order, and it has {@code returnedSeats}. */
-  private @Nullable OrderSplit splitOrder(long orderId, String buyer, int[] returnedSeats) {
+  @Nullable OrderSplit splitOrder(long orderId, String buyer, int[] returnedSeats) {
     Reservation order = orders.findReservation(orderId);
-    if (order == null || !order.buyer().equals(buyer)) {
-      return null;
-    }
-    if (returnedSeats.length == 0) {
-      return new OrderSplit(order, order.seats(), SortedSeats.NONE);
-    }
-    int[] returned = Named.sortSeats(returnedSeats);
-    int[] kept = SortedSeats.subtractSeats(order.seats(), returned);
-    return kept.length + returned.length == order.seats().length
-        ? new OrderSplit(order, returned, kept)
-        : null;
+    return order == null || !order.buyer().equals(buyer)
+        ? null
+        : OrderSplit.splitSeats(order, returnedSeats);
   }
 
   /** Returns why {@link #splitOrder} returned null. */
-  private Rejected rejectOrderCommand(long orderId, String buyer) {
+  Rejected rejectOrderCommand(long orderId, String buyer) {
     if (!orders.containsId(orderId)) {
       return new Rejected(Rejection.ORDER_NOT_FOUND);
     }
@@ -483,9 +550,18 @@ final class Event {
         orders.isOwnedBy(orderId, buyer) ? Rejection.SEAT_NOT_IN_ORDER : Rejection.WRONG_BUYER);
   }
 
-  private Result addHold(long index, long timeMillis, CreateHold command, int[] selected) {
+  private Result addHold(
+      long index, long timeMillis, CreateHold command, int[] selected, int codeNumber) {
     long deadlineMillis = timeMillis + 1000L * command.ttlSeconds();
-    Reservation hold = new Reservation(index, command.buyer(), selected, deadlineMillis, "");
+    Reservation hold =
+        new Reservation(
+            index,
+            command.buyer(),
+            selected,
+            deadlineMillis,
+            "",
+            0,
+            TicketStates.createStates(selected.length, codeNumber));
     holds.addReservation(hold);
     seats.setOwner(selected, index);
     scheduleExpiry(hold);
@@ -526,10 +602,9 @@ final class Event {
     seats.setOwner(hold.seats(), 0);
   }
 
-  private Result addOrder(
-      long index, String buyer, int[] selected, String paymentReference, long holdId) {
-    orders.addReservation(new Reservation(index, buyer, selected, 0, paymentReference, holdId));
-    seats.setOwner(selected, -index);
-    return new Sold(index, selected);
+  Result addOrder(Reservation order) {
+    orders.addReservation(order);
+    seats.setOwner(order.seats(), -order.id());
+    return new Sold(order.id(), order.seats());
   }
 }

@@ -27,13 +27,15 @@ final class EventQueries {
     SeatMap seats = event.getSeats();
     return switch (query) {
       case GetSeat get -> getSeat(seats, get.seat());
-      case GetSeatRange get -> getSeatRange(seats, get.from(), get.count());
+      case GetSeatRange get -> getSeatRange(seats, get.from(), get.count(), get.channel());
       case GetEvent get ->
           get.withSections()
               ? summarizeEvent(event, seats.summarizeCategories(), seats.getSummaries())
               : seats.countSeats(summarizeEvent(event, List.of(), List.of()));
       case GetReservation get -> getReservation(event.getTable(get.kind()), get);
       case ListReservations list -> listReservations(event.getTable(list.kind()), list);
+      case Query.ListChannels _ -> ChannelRules.listChannels(seats);
+      case Query.ListAccessCodes list -> ChannelRules.listAccessCodes(event, list);
       case GetSeatMap get -> getSeatMap(seats.getLayout(), get.firstSection());
     };
   }
@@ -60,7 +62,8 @@ final class EventQueries {
         Math.max(owner, 0),
         Math.max(-owner, 0),
         seats.isBlocked(seat),
-        layout.hasMappedSections() || layout.hasCategories() ? describeSeat(layout, seat) : null);
+        layout.hasMappedSections() || layout.hasCategories() ? describeSeat(layout, seat) : null,
+        ChannelRules.findChannelName(seats, seat));
   }
 
   private static @Nullable SeatDescription describeSeat(SeatLayout layout, int seat) {
@@ -75,11 +78,13 @@ final class EventQueries {
     return new SeatDescription(section.name(), name.row(), name.label(), category);
   }
 
-  private static Result getSeatRange(SeatMap seats, int from, int count) {
+  private static Result getSeatRange(SeatMap seats, int from, int count, String channel) {
     if (from >= seats.getSeatCount()) {
       return new Rejected(Rejection.SEAT_NOT_FOUND);
     }
-    return new SeatRange(from, seats.getStates(from, Math.min(from + count, seats.getSeatCount())));
+    SeatRange range =
+        new SeatRange(from, seats.getStates(from, Math.min(from + count, seats.getSeatCount())));
+    return channel.isEmpty() ? range : ChannelRules.maskRange(seats, range, channel);
   }
 
   private static Result getSeatMap(SeatLayout layout, long firstSection) {

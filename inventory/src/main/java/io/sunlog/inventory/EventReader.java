@@ -36,7 +36,9 @@ final class EventReader {
           SnapshotPart.BLOCKED_SEATS,
           SnapshotPart.EXPIRED_HOLDS,
           SnapshotPart.HOLD_PAGE,
-          SnapshotPart.ORDER_PAGE);
+          SnapshotPart.ORDER_PAGE,
+          SnapshotPart.CHANNELS,
+          SnapshotPart.ACCESS_CODE_PAGE);
 
   private final PushbackInputStream source;
   private final CRC32C crc = new CRC32C();
@@ -104,7 +106,8 @@ final class EventReader {
   /** Passes the next event's holds to {@code action}, and reads none of its orders. */
   void readHolds(Consumer<Reservation> action) throws IOException {
     ReservationTable holds = new ReservationTable(ReservationKind.HOLD);
-    while (peekKind() != SnapshotPart.END && peekKind() != SnapshotPart.ORDER_PAGE) {
+    while (peekKind() != SnapshotPart.END
+        && PART_ORDER.indexOf(peekKind()) <= PART_ORDER.indexOf(SnapshotPart.HOLD_PAGE)) {
       if (startPart() == SnapshotPart.HOLD_PAGE) {
         holds.restorePage(input);
       } else {

@@ -50,6 +50,7 @@ final class EventWrites {
   private long refunds = WriteLists.EMPTY;
   private long blockWrites = WriteLists.EMPTY;
   private long sectionWrites = WriteLists.EMPTY;
+  private long channelSearches = WriteLists.EMPTY;
 
   /** {@code eventNumber} distinguishes the events that share {@code tables}. */
   EventWrites(String eventId, long eventNumber, Tables tables) {
@@ -74,7 +75,10 @@ final class EventWrites {
     return allWrites;
   }
 
-  /** Returns the writes that create, update, delete, open, close or cancel the event. */
+  /**
+   * Returns the writes that create, update, delete, open, close or cancel the event, or change a
+   * channel.
+   */
   long getSettingWrites() {
     return settingWrites;
   }
@@ -89,7 +93,12 @@ final class EventWrites {
     return sectionWrites;
   }
 
-  /** Returns whether a refund or an exchange is pending. */
+  /** Returns the best-available writes in a channel. They are in no {@link SectionDemand}. */
+  long getChannelSearches() {
+    return channelSearches;
+  }
+
+  /** Returns whether a write on an order is pending. */
   boolean hasRefunds() {
     return !getLists().isEmpty(refunds);
   }
@@ -134,6 +143,8 @@ final class EventWrites {
           case Named _ when request.fromBlocked() ->
               blockWrites = getLists().prependWrite(blockWrites, number);
           case Named named -> addNamedSeats(number, Named.sortSeats(named.seats()));
+          case BestAvailable _ when !request.access().isPublic() ->
+              channelSearches = getLists().prependWrite(channelSearches, number);
           case BestAvailable best -> {
             return new PendingWrite(command, this, addDemand(number, best), best.count());
           }
@@ -145,6 +156,9 @@ final class EventWrites {
         }
       }
       case RefundOrder refund -> addOrderWrite(number, refund.orderId());
+      case Command.TransferOrder transfer -> addOrderWrite(number, transfer.orderId());
+      case Command.CheckIn checkIn -> addOrderWrite(number, checkIn.orderId());
+      case Command.SetAccessCodes _ -> {}
       case SetBlocked _ -> blockWrites = getLists().prependWrite(blockWrites, number);
       case AddSections _ -> sectionWrites = getLists().prependWrite(sectionWrites, number);
       case CreateEvent _,
@@ -152,6 +166,7 @@ final class EventWrites {
           SetOnSale _,
           SetOnSaleAsScheduled _,
           UpdateEvent _,
+          Command.SetChannel _,
           CancelEvent _ ->
           settingWrites = getLists().prependWrite(settingWrites, number);
     }

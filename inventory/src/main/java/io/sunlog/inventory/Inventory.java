@@ -370,6 +370,15 @@ public final class Inventory implements StateMachine {
       case ExpireHolds expire -> event.expireHolds(timeMillis, expire, enabledVersion);
       case AddSections add -> addSections(event, add.plan());
       case SetBlocked set -> event.setBlocked(set, isBelowBudget(event.getModelledBytes()));
+      case Command.SetChannel set ->
+          ChannelRules.setChannel(event.getSeats(), set, isBelowBudget(event.getModelledBytes()));
+      case Command.SetAccessCodes set ->
+          ChannelRules.setAccessCodes(
+              event.getSeats(), set, isBelowBudget(event.getModelledBytes()));
+      case Command.TransferOrder transfer ->
+          TicketRules.transferOrder(
+              event, index, transfer, isBelowBudget(event.getModelledBytes()));
+      case Command.CheckIn checkIn -> TicketRules.checkInSeats(event, checkIn);
       case CancelEvent _ -> event.cancelSale();
     };
   }

@@ -36,6 +36,13 @@ public final class Limits {
   public static final int MAX_ROW_SEATS = 1000;
   public static final int MAX_FIRST_NUMBER = 1_000_000;
   public static final int MAX_NUMBER_STEP = 1000;
+  public static final int MAX_CHANNELS = 63;
+  public static final int MAX_ACCESS_CODE_BYTES = 64;
+  public static final int MAX_REQUEST_ACCESS_CODES = 1000;
+  public static final int MAX_EVENT_ACCESS_CODES = 1_000_000;
+
+  /** Only the seats below this number can be in a channel, which bounds one command's work. */
+  public static final int MAX_CHANNEL_SEATS = 1_000_000;
 
   /** With the longest names, this many items and 4,096 sections fit in a command of 2 MiB. */
   public static final int MAX_REQUEST_MAP_ITEMS = 25_000;

@@ -11,7 +11,7 @@ final class MappedRunIndex {
   /** A search of many sections skips aligned groups of this many blocks in the same way. */
   static final int GROUP_BLOCKS = 32;
 
-  private final SeatMap seats;
+  private final SeatSearch seats;
   private final SeatLayout layout;
 
   /** By block, the index in {@link #lengthSets} of its lowest category. */
@@ -28,7 +28,7 @@ final class MappedRunIndex {
   /** By group and category number, the union of its blocks' length sets; null if out of date. */
   private final long[] @Nullable [] groupLengthSets;
 
-  MappedRunIndex(SeatMap seats, SeatLayout layout) {
+  MappedRunIndex(SeatSearch seats, SeatLayout layout) {
     this.seats = seats;
     this.layout = layout;
     summarized = new boolean[layout.getBlockCount()];
@@ -69,10 +69,12 @@ final class MappedRunIndex {
     return !hasMatchingLength(lengths, count, skippedLength);
   }
 
-  /** Implements {@link SeatMap#findFreeRun} for the runs that overlap the mapped {@code block}. */
+  /**
+   * Implements {@link SeatSearch#findFreeRun} for the runs that overlap the mapped {@code block}.
+   */
   int findRun(int block, int from, int to, int count, long categories, int skippedLength) {
     if (summarized[block] && !mayHaveRun(block, count, categories, skippedLength)) {
-      return SeatMap.NOT_FOUND;
+      return SeatSearch.NOT_FOUND;
     }
     RunCursor run = new RunCursor(block, Math.max(from, layout.getBlockStart(block)), to);
     while (run.moveToNextRun()) {
@@ -86,7 +88,7 @@ final class MappedRunIndex {
     if (!summarized[block]) {
       summarizeBlock(block);
     }
-    return SeatMap.NOT_FOUND;
+    return SeatSearch.NOT_FOUND;
   }
 
   private boolean mayHaveRun(int block, int count, long categories, int skippedLength) {
@@ -98,7 +100,7 @@ final class MappedRunIndex {
   }
 
   private static boolean hasMatchingLength(long lengths, int count, int skippedLength) {
-    boolean hasOwnBit = skippedLength != SeatMap.SKIP_NO_RUN && skippedLength < Long.SIZE;
+    boolean hasOwnBit = skippedLength != SeatSearch.SKIP_NO_RUN && skippedLength < Long.SIZE;
     return (lengths & -getLengthBit(count) & ~(hasOwnBit ? getLengthBit(skippedLength) : 0)) != 0;
   }
 

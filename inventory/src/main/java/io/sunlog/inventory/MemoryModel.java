@@ -21,6 +21,15 @@ final class MemoryModel {
   /** An event with a pending opening or closing, in the {@link SaleTimetable}. */
   static final int SCHEDULED_SALE_BYTES = 320;
 
+  /** For each seat of a hold or order that has a seat with an access code or a check-in. */
+  static final int TICKET_STATE_BYTES = 3;
+
+  /** For each access code, beyond its text. */
+  static final int ACCESS_CODE_BYTES = 48;
+
+  private static final int CHANNEL_BYTES = 1024;
+  private static final int CHANNEL_SECTION_BYTES = 32;
+  private static final int SEATS_PER_CHANNEL_SEARCH_BYTE = 32;
   private static final int EVENT_BYTES = 2560;
   private static final int SECTION_BYTES = 512;
   private static final int CATEGORY_BYTES = 256;
@@ -40,6 +49,15 @@ final class MemoryModel {
         + (long) CATEGORY_BYTES * plan.categories().size()
         + ROW_TABLE_BYTES * plan.countMappedSections()
         + MAP_ITEM_BYTES * plan.countMapItems();
+  }
+
+  /** Returns the size of the seats' channel numbers, and of each channel with its search. */
+  static long computeChannelBytes(SeatLayout layout, int channelCount) {
+    return Math.min(layout.getSeatCount(), Limits.MAX_CHANNEL_SEATS)
+        + channelCount
+            * (CHANNEL_BYTES
+                + (long) CHANNEL_SECTION_BYTES * layout.getSections().size()
+                + layout.getSeatCount() / SEATS_PER_CHANNEL_SEARCH_BYTE);
   }
 
   static int computeReservationBytes(ReservationKind kind, Reservation reservation) {

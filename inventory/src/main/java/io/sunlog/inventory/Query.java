@@ -18,9 +18,19 @@ public sealed interface Query {
     }
   }
 
-  /** The states of {@code count} seats, cut at the event's last seat. */
-  record GetSeatRange(String eventId, int from, int count) implements EventQuery {
+  /**
+   * The states of {@code count} seats, cut at the event's last seat. Unless {@code channel} is
+   * empty, the seats outside it are masked.
+   */
+  record GetSeatRange(String eventId, int from, int count, String channel) implements EventQuery {
+    public GetSeatRange(String eventId, int from, int count) {
+      this(eventId, from, count, "");
+    }
+
     public GetSeatRange {
+      if (!channel.isEmpty()) {
+        Limits.checkEventId("channel", channel);
+      }
       Limits.checkEventId(eventId);
       Limits.checkRange("from", from, 0, Integer.MAX_VALUE);
       Limits.checkRange("count", count, 1, Limits.MAX_RANGE_SEATS);
@@ -43,6 +53,24 @@ public sealed interface Query {
     public GetSeatMap {
       Limits.checkEventId(eventId);
       Limits.checkRange("page_token", firstSection, 0, Long.MAX_VALUE);
+    }
+  }
+
+  /** The channels of an event, with their seat counts. */
+  record ListChannels(String eventId) implements EventQuery {
+    public ListChannels {
+      Limits.checkEventId(eventId);
+    }
+  }
+
+  /** The access codes after the first {@code afterNumber}; only {@code code} unless it is empty. */
+  record ListAccessCodes(String eventId, String code, long afterNumber, int limit)
+      implements EventQuery {
+    public ListAccessCodes {
+      Limits.checkEventId(eventId);
+      Limits.checkText("code", code, 0, Limits.MAX_ACCESS_CODE_BYTES);
+      Limits.checkRange("page_token", afterNumber, 0, Long.MAX_VALUE);
+      Limits.checkRange("limit", limit, 1, Limits.MAX_PAGE_ITEMS);
     }
   }
 

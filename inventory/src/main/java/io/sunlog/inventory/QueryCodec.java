@@ -27,6 +27,9 @@ public final class QueryCodec {
 
   // The type of inventory version 3.
   private static final int GET_EVENT_COUNTS = 9;
+  private static final int GET_CHANNEL_RANGE = 20;
+  private static final int LIST_CHANNELS = 21;
+  private static final int LIST_ACCESS_CODES = 22;
 
   private QueryCodec() {}
 
@@ -35,6 +38,11 @@ public final class QueryCodec {
     ByteWriter writer =
         switch (query) {
           case GetSeat get -> startQuery(GET_SEAT, get).writeNumber(get.seat());
+          case GetSeatRange get when !get.channel().isEmpty() ->
+              startQuery(GET_CHANNEL_RANGE, get)
+                  .writeNumber(get.from())
+                  .writeNumber(get.count())
+                  .writeText(get.channel());
           case GetSeatRange get ->
               startQuery(GET_SEAT_RANGE, get).writeNumber(get.from()).writeNumber(get.count());
           case GetEvent get -> startQuery(get.withSections() ? GET_EVENT : GET_EVENT_COUNTS, get);
@@ -45,6 +53,12 @@ public final class QueryCodec {
                   .writeKind(list.kind())
                   .writeText(list.buyer())
                   .writeNumber(list.afterId())
+                  .writeNumber(list.limit());
+          case Query.ListChannels list -> startQuery(LIST_CHANNELS, list);
+          case Query.ListAccessCodes list ->
+              startQuery(LIST_ACCESS_CODES, list)
+                  .writeText(list.code())
+                  .writeNumber(list.afterNumber())
                   .writeNumber(list.limit());
           case GetSeatMap get -> startQuery(GET_SEAT_MAP, get).writeNumber(get.firstSection());
           case ListEvents list ->
@@ -68,6 +82,12 @@ public final class QueryCodec {
           case GET_EVENT, GET_EVENT_COUNTS -> new GetEvent(eventId, type == GET_EVENT);
           case GET_RESERVATION ->
               new GetReservation(eventId, reader.readKind(), reader.readNumber());
+          case GET_CHANNEL_RANGE ->
+              new GetSeatRange(eventId, reader.readInt(), reader.readInt(), reader.readText());
+          case LIST_CHANNELS -> new Query.ListChannels(eventId);
+          case LIST_ACCESS_CODES ->
+              new Query.ListAccessCodes(
+                  eventId, reader.readText(), reader.readNumber(), reader.readInt());
           case GET_SEAT_MAP -> new GetSeatMap(eventId, reader.readNumber());
           case LIST_RESERVATIONS, LIST_ALL_RESERVATIONS ->
               new ListReservations(

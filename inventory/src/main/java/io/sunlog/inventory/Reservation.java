@@ -8,12 +8,34 @@ package io.sunlog.inventory;
  * @param deadlineMillis a hold's deadline in log time; 0 for an order
  * @param paymentReference empty for a hold
  * @param holdId the hold whose purchase created this order, from inventory version 2; otherwise 0
+ * @param ticketStates empty, or a value of {@link TicketStates} for each seat
  */
 public record Reservation(
-    long id, String buyer, int[] seats, long deadlineMillis, String paymentReference, long holdId) {
+    long id,
+    String buyer,
+    int[] seats,
+    long deadlineMillis,
+    String paymentReference,
+    long holdId,
+    int[] ticketStates) {
+  public Reservation(
+      long id,
+      String buyer,
+      int[] seats,
+      long deadlineMillis,
+      String paymentReference,
+      long holdId) {
+    this(id, buyer, seats, deadlineMillis, paymentReference, holdId, TicketStates.NONE);
+  }
+
   public Reservation(
       long id, String buyer, int[] seats, long deadlineMillis, String paymentReference) {
     this(id, buyer, seats, deadlineMillis, paymentReference, 0);
+  }
+
+  /** Returns the seats of an order that have been checked in, ascending. */
+  public int[] listCheckedInSeats() {
+    return TicketStates.listCheckedInSeats(this);
   }
 
   /** Returns the whole seconds from {@code logTimeMillis} to a hold's deadline, or 0 after it. */
@@ -22,10 +44,12 @@ public record Reservation(
   }
 
   /**
-   * Writes everything but the id, the seats first, so that they can be scanned in place. One number
-   * is a hold's deadline, or the distance from an order's hold id to its own.
+   * Writes everything but the id, the ticket states and the seats first, so that they can be
+   * scanned in place. One number is a hold's deadline, or the distance from an order's hold id to
+   * its own.
    */
   void writeBodyTo(ByteWriter writer) {
+    TicketStates.writePrefix(writer, ticketStates);
     writer
         .writeSeats(seats)
         .writeText(buyer)
@@ -34,6 +58,7 @@ public record Reservation(
   }
 
   static Reservation readBodyFrom(ReservationKind kind, long id, ByteReader reader) {
+    int[] ticketStates = TicketStates.readPrefix(reader);
     int[] seats = reader.readSeats();
     String buyer = reader.readText();
     long number = reader.readNumber();
@@ -44,6 +69,7 @@ public record Reservation(
         seats,
         isHold ? number : 0,
         reader.readText(),
-        isHold || number == 0 ? 0 : id - number);
+        isHold || number == 0 ? 0 : id - number,
+        ticketStates);
   }
 }

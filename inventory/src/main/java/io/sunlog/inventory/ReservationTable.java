@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ final class ReservationTable {
 
   private @Nullable UndoLog undoLog;
 
+  /** By access code number, the seats that it took. Codes beyond the array's end took none. */
+  private int[] codeUses = TicketStates.NONE;
+
   ReservationTable(ReservationKind kind) {
     this.kind = kind;
     records =
@@ -67,6 +71,10 @@ final class ReservationTable {
     return readCount;
   }
 
+  int getCodeUses(int codeNumber) {
+    return codeNumber < codeUses.length ? codeUses[codeNumber] : 0;
+  }
+
   void addReservation(Reservation reservation) {
     if (undoLog != null) {
       undoLog.addStep(() -> removeReservation(reservation));
@@ -77,12 +85,13 @@ final class ReservationTable {
     }
     records.appendRecord(reservation.id(), encodeBody(reservation));
     modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
+    countTicketStates(reservation.ticketStates(), 1);
     if (++unindexedCount >= MAX_UNINDEXED_COUNT) {
       updateBuyerIndex();
     }
   }
 
-  /** Replaces the reservation with the same id, buyer and number of seats. */
+  /** Replaces the reservation with the same id, buyer, number of seats and ticket states. */
   void replaceReservation(Reservation reservation) {
     if (undoLog != null) {
       Reservation previous = getReservation(reservation.id());
@@ -93,6 +102,10 @@ final class ReservationTable {
 
   /** Gives the existing {@code reservation} other {@code seats}. */
   void replaceSeats(Reservation reservation, int[] seats) {
+    replaceSeats(reservation, seats, TicketStates.selectStates(reservation, seats, 0));
+  }
+
+  void replaceSeats(Reservation reservation, int[] seats, int[] ticketStates) {
     Reservation changed =
         new Reservation(
             reservation.id(),
@@ -100,11 +113,14 @@ final class ReservationTable {
             seats,
             reservation.deadlineMillis(),
             reservation.paymentReference(),
-            reservation.holdId());
+            reservation.holdId(),
+            ticketStates);
     if (undoLog != null) {
-      undoLog.addStep(() -> replaceSeats(changed, reservation.seats()));
+      undoLog.addStep(() -> replaceSeats(changed, reservation.seats(), reservation.ticketStates()));
     }
     replaceReservation(changed);
+    countTicketStates(reservation.ticketStates(), -1);
+    countTicketStates(ticketStates, 1);
     BuyerSummary summary = findSummaryByHash(reservation.buyer());
     if (summary != null) {
       summary.removeReservation(reservation);
@@ -128,6 +144,7 @@ final class ReservationTable {
     }
     records.removeRecord(reservation.id());
     modelledBytes -= MemoryModel.computeReservationBytes(kind, reservation);
+    countTicketStates(reservation.ticketStates(), -1);
     if (isUnindexed(reservation)) {
       unindexedCount--;
     } else {
@@ -141,6 +158,7 @@ final class ReservationTable {
       summary.addReservation(reservation);
     }
     records.reinsertRecord(reservation.id(), encodeBody(reservation));
+    countTicketStates(reservation.ticketStates(), 1);
     modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
     if (isUnindexed(reservation)) {
       unindexedCount++;
@@ -261,6 +279,7 @@ final class ReservationTable {
     ByteSlice buyer = new ByteSlice();
     records.visitRecords(
         (id, reader) -> {
+          countTicketStates(TicketStates.readPrefix(reader), 1);
           int[] seats = reader.readSeats();
           listener.accept(seats, id);
           hashes.put(reader.readSlice(buyer).hashCode());
@@ -272,6 +291,19 @@ final class ReservationTable {
         });
     buyerIndex.loadPairs(hashes.array(), ids.array());
     lastIndexedId = records.getLastId();
+  }
+
+  /** {@code sign} is 1 if {@code ticketStates} join the table, and -1 if they leave it. */
+  private void countTicketStates(int[] ticketStates, int sign) {
+    for (int state : ticketStates) {
+      int codeNumber = TicketStates.getCodeNumber(state);
+      if (codeNumber >= codeUses.length) {
+        Limits.checkRange("an access code's number", codeNumber, 0, Limits.MAX_EVENT_ACCESS_CODES);
+        codeUses = Arrays.copyOf(codeUses, codeNumber + 1 + codeNumber / 2);
+      }
+      codeUses[codeNumber] += sign;
+      modelledBytes += (long) sign * MemoryModel.TICKET_STATE_BYTES;
+    }
   }
 
   /** Returns the summary of {@code buyer}, or of another one with the same hash, or null. */
@@ -317,6 +349,7 @@ final class ReservationTable {
     records.visitLastRecords(
         unindexedCount,
         (id, reader) -> {
+          TicketStates.readPrefix(reader);
           reader.readSeats();
           buyerIndex.addPair(reader.readSlice(buyer).hashCode(), id);
         });

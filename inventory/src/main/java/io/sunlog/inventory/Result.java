@@ -51,6 +51,33 @@ public sealed interface Result {
    */
   record AlreadyPurchased(Reservation order) implements Result {}
 
+  /** {@code seats} moved from {@code fromOrderId}, which still has {@code remainingSeats}. */
+  record Transferred(
+      long orderId, int[] seats, long fromOrderId, int[] remainingSeats, String paymentReference)
+      implements Result {}
+
+  /** {@code seats} of an order were admitted. */
+  record CheckedIn(long orderId, int[] seats) implements Result {}
+
+  /** The number of seats that moved to a channel. */
+  record ChannelChanged(int changedCount) implements Result {}
+
+  /** The number of access codes that did not exist before. */
+  record AccessCodesSet(int createdCount) implements Result {}
+
+  /** An event's channels in the order of their creation, after the public one. */
+  record ChannelList(List<ChannelSummary> channels) implements Result {}
+
+  /** An item of a {@link ChannelList}. */
+  record ChannelSummary(
+      ChannelSettings settings, int seatCount, int heldCount, int soldCount, int blockedCount) {}
+
+  /** Some access codes. {@code lastNumber} is 0 on the last page. */
+  record AccessCodePage(List<AccessCodeSummary> codes, int lastNumber) implements Result {}
+
+  /** An item of an {@link AccessCodePage}. */
+  record AccessCodeSummary(String code, String channel, int maxUses, int useCount) {}
+
   /** An event got {@code seatCount} more seats. */
   record SectionsAdded(int firstSeat, int seatCount) implements Result {}
 
@@ -64,9 +91,19 @@ public sealed interface Result {
    * One seat: at most one id is not 0, and both are 0 if it is free or blocked.
    *
    * @param description null in a uniform section without a category
+   * @param channel empty for a public seat
    */
-  record Seat(long holdId, long orderId, boolean blocked, @Nullable SeatDescription description)
+  record Seat(
+      long holdId,
+      long orderId,
+      boolean blocked,
+      @Nullable SeatDescription description,
+      String channel)
       implements Result {
+    public Seat(long holdId, long orderId, boolean blocked, @Nullable SeatDescription description) {
+      this(holdId, orderId, blocked, description, "");
+    }
+
     public Seat(long holdId, long orderId) {
       this(holdId, orderId, false, null);
     }

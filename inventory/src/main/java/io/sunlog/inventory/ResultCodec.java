@@ -51,6 +51,13 @@ public final class ResultCodec {
   private static final int EVENT_COUNTS = 21;
   private static final int COMMITTED = 22;
   private static final int ABORTED = 23;
+  private static final int TRANSFERRED = 32;
+  private static final int CHECKED_IN = 33;
+  private static final int CHANNEL_CHANGED = 34;
+  private static final int ACCESS_CODES_SET = 35;
+  private static final int CHANNEL_LIST = 36;
+  private static final int ACCESS_CODE_PAGE = 37;
+  private static final int SEAT_IN_CHANNEL = 38;
 
   private static final byte[] ENCODED_DONE = writeResult(new Done());
   private static final Map<Rejection, byte[]> ENCODED_REJECTIONS = new EnumMap<>(Rejection.class);
@@ -138,6 +145,25 @@ public final class ResultCodec {
                   .writeText(exchanged.paymentReference());
           case AlreadyPurchased purchased ->
               writeReservation(ByteWriter.startMessage(ALREADY_PURCHASED), purchased.order());
+          case Result.Transferred moved ->
+              ByteWriter.startMessage(TRANSFERRED)
+                  .writeNumber(moved.orderId())
+                  .writeSeats(moved.seats())
+                  .writeNumber(moved.fromOrderId())
+                  .writeSeats(moved.remainingSeats())
+                  .writeText(moved.paymentReference());
+          case Result.CheckedIn admitted ->
+              ByteWriter.startMessage(CHECKED_IN)
+                  .writeNumber(admitted.orderId())
+                  .writeSeats(admitted.seats());
+          case Result.ChannelChanged changed ->
+              ByteWriter.startMessage(CHANNEL_CHANGED).writeNumber(changed.changedCount());
+          case Result.AccessCodesSet set ->
+              ByteWriter.startMessage(ACCESS_CODES_SET).writeNumber(set.createdCount());
+          case Result.ChannelList list ->
+              ChannelCodec.writeChannels(ByteWriter.startMessage(CHANNEL_LIST), list);
+          case Result.AccessCodePage page ->
+              ChannelCodec.writeCodePage(ByteWriter.startMessage(ACCESS_CODE_PAGE), page);
           case SectionsAdded added ->
               ByteWriter.startMessage(SECTIONS_ADDED)
                   .writeNumber(added.firstSeat())
@@ -165,7 +191,7 @@ public final class ResultCodec {
           case HELD -> new Held(reader.readNumber(), reader.readSeats(), reader.readInt());
           case SOLD -> new Sold(reader.readNumber(), reader.readSeats());
           case EXPIRED -> new Expired(reader.readIds());
-          case SEAT -> readSeat(reader);
+          case SEAT, SEAT_IN_CHANNEL -> readSeat(reader, type != SEAT);
           case SEAT_RANGE -> new SeatRange(reader.readInt(), reader.readBytes());
           case EVENT_SUMMARY, SCHEDULED_EVENT_SUMMARY ->
               new SummaryReader(bytes, reader, type != EVENT_SUMMARY).readSummary();
@@ -209,6 +235,18 @@ public final class ResultCodec {
                   reader.readText());
           case ALREADY_PURCHASED ->
               new AlreadyPurchased(readReservation(ReservationKind.ORDER, reader));
+          case TRANSFERRED ->
+              new Result.Transferred(
+                  reader.readNumber(),
+                  reader.readSeats(),
+                  reader.readNumber(),
+                  reader.readSeats(),
+                  reader.readText());
+          case CHECKED_IN -> new Result.CheckedIn(reader.readNumber(), reader.readSeats());
+          case CHANNEL_CHANGED -> new Result.ChannelChanged(reader.readInt());
+          case ACCESS_CODES_SET -> new Result.AccessCodesSet(reader.readInt());
+          case CHANNEL_LIST -> ChannelCodec.readChannels(reader);
+          case ACCESS_CODE_PAGE -> ChannelCodec.readCodePage(reader);
           case SECTIONS_ADDED -> new SectionsAdded(reader.readInt(), reader.readInt());
           case BLOCK_CHANGED -> new BlockChanged(reader.readInt());
           case SEAT_MAP_PAGE ->
@@ -289,7 +327,7 @@ public final class ResultCodec {
   private static ByteWriter writeSeat(Seat seat) {
     SeatDescription names = seat.description();
     ByteWriter writer =
-        ByteWriter.startMessage(SEAT)
+        ByteWriter.startMessage(seat.channel().isEmpty() ? SEAT : SEAT_IN_CHANNEL)
             .writeNumber(seat.holdId())
             .writeNumber(seat.orderId())
             .writeBoolean(seat.blocked())
@@ -301,10 +339,10 @@ public final class ResultCodec {
           .writeText(names.label())
           .writeText(names.category());
     }
-    return writer;
+    return seat.channel().isEmpty() ? writer : writer.writeText(seat.channel());
   }
 
-  private static Seat readSeat(ByteReader reader) {
+  private static Seat readSeat(ByteReader reader, boolean inChannel) {
     return new Seat(
         reader.readNumber(),
         reader.readNumber(),
@@ -312,7 +350,8 @@ public final class ResultCodec {
         reader.readBoolean()
             ? new SeatDescription(
                 reader.readText(), reader.readText(), reader.readText(), reader.readText())
-            : null);
+            : null,
+        inChannel ? reader.readText() : "");
   }
 
   private static ByteWriter writeReleased(ByteWriter writer, Released hold) {

@@ -1,6 +1,5 @@
 package io.sunlog.inventory;
 
-import io.sunlog.inventory.SeatSelection.BestAvailable;
 import io.sunlog.statemachine.Snapshot;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -14,16 +13,11 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The seats of one event, and the search for the best available ones. Snapshots contain only the
- * blocked seats; the rest is derived from the holds and orders. A <em>word</em> is 64 seats, from a
- * multiple of 64.
+ * The seats of one event, and the search for the best available public ones. Snapshots contain only
+ * the blocked seats and the channels; the rest is derived from the holds and orders. A
+ * <em>word</em> is 64 seats, from a multiple of 64.
  */
-final class SeatMap {
-  static final int NOT_FOUND = -1;
-
-  /** As the length of the runs that a search skips. */
-  static final int SKIP_NO_RUN = 0;
-
+final class SeatMap extends SeatSearch {
   private static final int[] NO_COUNTS = {};
 
   /** Each value's 8 bits, as the lowest bits of 8 bytes. */
@@ -33,8 +27,6 @@ final class SeatMap {
   private static final VarHandle EIGHT_BYTES =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final SeatLayout layout;
-
   /** For each word, a bit for each seat that is not free, and then for each that is sold. */
   private final long[] bits;
 
@@ -42,13 +34,6 @@ final class SeatMap {
    * By block, allocated while it has a held or sold seat: the hold id, the negated order id, or 0.
    */
   private final long[] @Nullable [] owners;
-
-  /**
-   * By block, an upper bound on the length of the free runs within a row that start there. A failed
-   * search lowers it and a freed seat resets it, so searches skip sold-out and fragmented blocks.
-   * Mapped blocks use {@link #mappedRuns} instead.
-   */
-  private final int[] runBounds;
 
   /** For each section, its held and then its sold seats. */
   private final int[] counts;
@@ -60,26 +45,24 @@ final class SeatMap {
   /** For each category number, its held, sold and blocked seats; null without categories. */
   private final int @Nullable [] categoryCounts;
 
-  /** Null without mapped sections. */
-  private final @Nullable MappedRunIndex mappedRuns;
-
   /** Null while no seat is blocked. */
   private @Nullable BlockedSeats blocked;
 
+  /** Null until the event has a channel. */
+  private @Nullable Channels channels;
+
   private int ownerSlotCount;
-  private long searchedBlockCount;
   private @Nullable UndoLog undoLog;
 
   SeatMap(SeatLayout layout) {
-    this.layout = layout;
+    super(layout);
     counts = new int[2 * layout.getSections().size()];
-    runBounds = new int[layout.getBlockCount()];
+
     owners = new long[layout.getBlockCount()][];
     bits = new long[2 * Math.ceilDiv(layout.getSeatCount(), Long.SIZE)];
-    Arrays.fill(runBounds, Integer.MAX_VALUE);
+
     categoryCounts =
         layout.hasCategories() ? new int[3 * (layout.getPlan().categories().size() + 1)] : null;
-    mappedRuns = layout.hasMappedSections() ? new MappedRunIndex(this, layout) : null;
   }
 
   /** Returns the map that replaces this one. {@code extended} starts with this map's layout. */
@@ -87,7 +70,7 @@ final class SeatMap {
     SeatMap map = new SeatMap(extended);
     System.arraycopy(bits, 0, map.bits, 0, bits.length);
     System.arraycopy(owners, 0, map.owners, 0, owners.length);
-    System.arraycopy(runBounds, 0, map.runBounds, 0, runBounds.length);
+    map.copyRunBounds(this);
     System.arraycopy(counts, 0, map.counts, 0, counts.length);
     map.heldCount = heldCount;
     map.soldCount = soldCount;
@@ -98,6 +81,10 @@ final class SeatMap {
       blocked.extendToLayout(extended);
     }
     map.blocked = blocked;
+    if (channels != null) {
+      channels.dropSearches();
+    }
+    map.channels = channels;
     map.ownerSlotCount = ownerSlotCount;
     return map;
   }
@@ -124,12 +111,8 @@ final class SeatMap {
   /** Returns the modelled size beyond that of an event whose seats are all free. */
   long getModelledBytes() {
     return (long) MemoryModel.SEAT_OWNER_BYTES * ownerSlotCount
-        + (blocked == null ? 0 : getSeatCount() / Byte.SIZE);
-  }
-
-  /** Returns the number of blocks that all searches have visited, as a measure of work. */
-  long getSearchedBlockCount() {
-    return searchedBlockCount;
+        + (blocked == null ? 0 : getSeatCount() / Byte.SIZE)
+        + (channels == null ? 0 : channels.getModelledBytes(layout));
   }
 
   long getBlockedBits(int word) {
@@ -142,6 +125,22 @@ final class SeatMap {
 
   long getTakenBits(int word) {
     return bits[2 * word];
+  }
+
+  @Override
+  long getUnavailableBits(int word) {
+    return channels == null ? bits[2 * word] : bits[2 * word] | channels.getAssignedBits(word);
+  }
+
+  @Nullable Channels findChannels() {
+    return channels;
+  }
+
+  Channels getOrCreateChannels() {
+    if (channels == null) {
+      channels = new Channels();
+    }
+    return channels;
   }
 
   long getSoldBits(int word) {
@@ -190,10 +189,11 @@ final class SeatMap {
     setState(seat, layout.getSectionOfBlock(block), owner != 0 ? 1 : 0, owner < 0 ? 1 : 0);
     getWritableOwners(block)[seat - layout.getBlockStart(block)] = owner;
     if (owner == 0) {
-      noteFreedSeat(block);
+      releaseOwnersIfEmpty(block);
     }
-    if (mappedRuns != null) {
-      mappedRuns.invalidateBlock(block);
+    invalidateBlock(block, owner == 0);
+    if (channels != null) {
+      channels.invalidateSeat(seat, block, owner == 0);
     }
   }
 
@@ -248,6 +248,7 @@ final class SeatMap {
     return true;
   }
 
+  /** Returns whether a seat in [{@code from}, {@code to}) is free and in no channel. */
   boolean hasFreeSeat(int from, int to) {
     return findSeat(false, from, to) < to;
   }
@@ -288,6 +289,13 @@ final class SeatMap {
         settings, getSeatCount(), heldCount, soldCount, blocked == null ? 0 : blocked.getCount());
   }
 
+  /** Returns the numbers of all, held, sold and blocked seats. */
+  int[] listTotals() {
+    return new int[] {
+      getSeatCount(), heldCount, soldCount, blocked == null ? 0 : blocked.getCount()
+    };
+  }
+
   List<Result.CategorySummary> summarizeCategories() {
     if (categoryCounts == null) {
       return List.of();
@@ -304,92 +312,6 @@ final class SeatMap {
               categoryCounts[3 * number + 2]));
     }
     return summaries;
-  }
-
-  /** Returns the best seats, or null if none fit or the section or category does not exist. */
-  int @Nullable [] findBestAvailable(BestAvailable best) {
-    int from = 0;
-    int to = getSeatCount();
-    if (!best.section().isEmpty()) {
-      int section = layout.findSection(best.section());
-      if (section == SeatLayout.NO_SECTION) {
-        return null;
-      }
-      from = layout.getSectionStart(section);
-      to = layout.getSectionStart(section + 1);
-    }
-    long categories = layout.getCategories().findEligibleSet(best.category());
-    int runLength = best.adjacent() ? best.count() : 1;
-    // A run with one seat more would leave that seat single.
-    int skippedLength = best.adjacent() && mappedRuns != null ? runLength + 1 : SKIP_NO_RUN;
-    int[] seats = new int[best.count()];
-    for (int foundCount = 0; foundCount < seats.length; ) {
-      int start = findFreeRun(from, to, runLength, categories, skippedLength);
-      if (start == NOT_FOUND && skippedLength != SKIP_NO_RUN) {
-        start = findFreeRun(from, to, runLength, categories, SKIP_NO_RUN);
-      }
-      if (start == NOT_FOUND) {
-        return null;
-      }
-      for (from = start; from < start + runLength; from++) {
-        seats[foundCount++] = from;
-      }
-    }
-    return seats;
-  }
-
-  /**
-   * Returns the lowest seat in [{@code from}, {@code to}) that starts {@code count} free seats in
-   * one segment of the set {@code categories}, or {@link #NOT_FOUND}. It skips the runs of exactly
-   * {@code skippedLength} in mapped sections.
-   */
-  int findFreeRun(int from, int to, int count, long categories, int skippedLength) {
-    if (from >= to) {
-      return NOT_FOUND;
-    }
-    for (int block = layout.findBlock(from); layout.getBlockStart(block) < to; block++) {
-      searchedBlockCount++;
-      if (mappedRuns != null
-          && startsInnerGroup(block, from, to)
-          && mappedRuns.canSkipGroup(block, count, categories, skippedLength)) {
-        block += MappedRunIndex.GROUP_BLOCKS - 1;
-        continue;
-      }
-      if (runBounds[block] < count || (layout.getBlockCategories(block) & categories) == 0) {
-        continue;
-      }
-      if (mappedRuns != null && layout.isMappedBlock(block)) {
-        int start = mappedRuns.findRun(block, from, to, count, categories, skippedLength);
-        if (start != NOT_FOUND) {
-          return start;
-        }
-        continue;
-      }
-      int blockStart = layout.getBlockStart(block);
-      int blockEnd = layout.getBlockStart(block + 1);
-      int seat =
-          findRunInSection(
-              layout.getSectionOfBlock(block),
-              Math.max(from, blockStart),
-              Math.min(to, blockEnd),
-              count);
-      if (seat != NOT_FOUND) {
-        return seat;
-      }
-      if (from <= blockStart && to >= blockEnd) {
-        runBounds[block] = count - 1;
-      }
-    }
-    return NOT_FOUND;
-  }
-
-  /** The group at {@code from} does not count: most searches end there, without its summary. */
-  private boolean startsInnerGroup(int block, int from, int to) {
-    int endBlock = block + MappedRunIndex.GROUP_BLOCKS;
-    return block % MappedRunIndex.GROUP_BLOCKS == 0
-        && layout.getBlockStart(block) > from
-        && endBlock <= layout.getBlockCount()
-        && layout.getBlockStart(endBlock) <= to;
   }
 
   /** Sets the two bits of {@code seat}; {@code taken} and {@code sold} are 0 or 1. */
@@ -430,9 +352,9 @@ final class SeatMap {
                 changingBits);
         target.addToCount(layout.getSectionOfBlock(block), sign * count);
         totalCount += count;
-        resetRunBounds(block);
-        if (mappedRuns != null) {
-          mappedRuns.invalidateBlock(block);
+        invalidateBlock(block, true);
+        if (channels != null) {
+          channels.invalidateBlock(block);
         }
       }
     }
@@ -484,49 +406,13 @@ final class SeatMap {
     return blockOwners;
   }
 
-  private void resetRunBounds(int block) {
-    runBounds[block] = Integer.MAX_VALUE;
-    if (layout.getBlockStart(block) > layout.getSectionStart(layout.getSectionOfBlock(block))) {
-      runBounds[block - 1] = Integer.MAX_VALUE;
-    }
-  }
-
-  private void noteFreedSeat(int block) {
+  private void releaseOwnersIfEmpty(int block) {
     int start = layout.getBlockStart(block);
     int end = layout.getBlockStart(block + 1);
-    resetRunBounds(block);
+
     if (!hasOwnedSeat(start, end)) {
       owners[block] = null;
       ownerSlotCount -= end - start;
     }
-  }
-
-  /** Searches the runs that start in [{@code from}, {@code to}), a part of {@code section}. */
-  private int findRunInSection(int section, int from, int to, int count) {
-    if (count > layout.getRowLength(section)) {
-      return NOT_FOUND;
-    }
-    int seat = findSeat(false, from, to);
-    while (seat < to) {
-      int runEnd =
-          findSeat(true, seat, Math.min(layout.findSegmentEnd(section, seat), seat + count));
-      if (runEnd - seat == count) {
-        return seat;
-      }
-      seat = findSeat(false, runEnd, to);
-    }
-    return NOT_FOUND;
-  }
-
-  /** Returns the first seat in [from, to) whose bit equals {@code taken}, or {@code to}. */
-  int findSeat(boolean taken, int from, int to) {
-    for (int seat = from; seat < to; seat = (seat | (Long.SIZE - 1)) + 1) {
-      long word = getTakenBits(seat / Long.SIZE);
-      long matches = (taken ? word : ~word) >>> seat;
-      if (matches != 0) {
-        return Math.min(to, seat + Long.numberOfTrailingZeros(matches));
-      }
-    }
-    return to;
   }
 }

@@ -19,7 +19,9 @@ enum SnapshotPart {
   /** Replaces {@link #EVENT} for an event that has categories or rows, or is cancelled. */
   EXTENDED_EVENT,
   /** An {@link #EXTENDED_EVENT} that is followed by {@link SaleTimes}. */
-  SCHEDULED_EVENT;
+  SCHEDULED_EVENT,
+  CHANNELS,
+  ACCESS_CODE_PAGE;
 
   private static final SnapshotPart[] VALUES = values();
   private static final int MAX_BODY_BYTES = 8 << 20;

@@ -130,6 +130,68 @@ class PendingWritesPropertyTest {
         _ -> queries);
   }
 
+  @Property(tries = 300, seed = "4")
+  void holdsForChannelsAndTickets(@ForAll long seed) {
+    Random random = new Random(seed);
+    List<Query> queries =
+        new ArrayList<>(
+            List.of(
+                new GetEvent("e"),
+                new Query.ListChannels("e"),
+                new Query.ListAccessCodes("e", "", 0, 9)));
+    for (int number = 0; number < 24; number++) {
+      queries.add(new GetSeat("e", number));
+      queries.add(new GetSeatRange("e", number, 2, number % 2 == 0 ? "fans" : ""));
+      queries.add(new Query.GetReservation("e", ReservationKind.ORDER, number));
+    }
+    for (String buyer : List.of("", "b", "c")) {
+      queries.add(new Query.ListReservations("e", ReservationKind.ORDER, buyer, 0, 100));
+    }
+    for (int round = 0; round < SCALE; round++) {
+      InventoryDriver driver = new InventoryDriver().enableVersion(3);
+      driver.applyCommand(
+          new CreateEvent("e", List.of(new Section("a", 24, 6)), 0, random.nextInt(4) > 0));
+      driver.applyCommand(
+          new Command.SetChannel(
+              "e", "fans", new SeatSet.Interval(random.nextInt(8), 8), "", true, null));
+      driver.applyCommand(new Command.SetAccessCodes("e", List.of("code"), "fans", 4));
+      checkRandomHistory(random, driver, _ -> generatePresaleCommand(random, driver), _ -> queries);
+    }
+  }
+
+  private static Command generatePresaleCommand(Random random, InventoryDriver driver) {
+    int seat = random.nextInt(12);
+    long ownerId = ((Result.Seat) driver.executeQuery(new GetSeat("e", seat))).orderId();
+    long orderId = ownerId == 0 ? driver.index + 1 + random.nextInt(2) : ownerId;
+    int[] seats = random.nextBoolean() ? new int[0] : new int[] {seat};
+    String buyer = random.nextInt(4) == 0 ? "c" : "b";
+    SeatAccess access =
+        random.nextBoolean() ? new SeatAccess("fans", "") : new SeatAccess("", "code");
+    SeatSelection selection =
+        random.nextBoolean()
+            ? new Named(new int[] {random.nextInt(16)})
+            : new BestAvailable(1 + random.nextInt(2), "", random.nextBoolean());
+    return switch (random.nextInt(24)) {
+      case 0 ->
+          new Command.SetChannel(
+              "e",
+              random.nextBoolean() ? "fans" : "public",
+              new SeatSet.Interval(seat, 3),
+              "",
+              null,
+              null);
+      case 1 -> new Command.SetAccessCodes("e", List.of("code"), "fans", random.nextInt(6));
+      case 2, 3, 4, 5 -> new Command.TransferOrder("e", "b", orderId, buyer, seats);
+      case 6, 7, 8 -> new Command.CheckIn("e", orderId, seats, "");
+      case 9, 10, 11 -> new RefundOrder("e", buyer, orderId, seats);
+      case 12 -> new ExchangeSeats("e", buyer, orderId, seats, selection, "", false, access);
+      case 13, 14, 15, 16 -> new CreateOrder("e", "b", selection, "", false, access);
+      case 17 -> new CreateHold("e", "b", selection, 1, access);
+      case 18, 19 -> new CreateOrder("e", "b", selection, "");
+      default -> generateSeatCommand(random, driver.index);
+    };
+  }
+
   private static Command generateBoxOfficeCommand(Random random, InventoryDriver driver) {
     int seat = random.nextInt(24);
     long orderId =

@@ -51,7 +51,23 @@ final class RandomOperations {
           ? new CancelEvent(event)
           : new DeleteEvent(event, random.nextBoolean());
     }
-    return switch (random.nextInt(26)) {
+    return switch (random.nextInt(32)) {
+      case 26 ->
+          new Command.SetChannel(
+              event, random.nextBoolean() ? "fans" : "public", pickSeatSet(), "", null, null);
+      case 27 ->
+          new Command.SetAccessCodes(
+              event, List.of("c" + random.nextInt(3)), "fans", random.nextInt(500));
+      case 28, 29 ->
+          new CreateHold(
+              event,
+              pickBuyer(),
+              pickSelection(),
+              1,
+              new SeatAccess("fans", "c" + random.nextInt(3)));
+      case 30 ->
+          new Command.TransferOrder(event, pickBuyer(), pickId(lastIndex), pickBuyer(), new int[0]);
+      case 31 -> new Command.CheckIn(event, pickId(lastIndex), new int[0], "gate");
       case 0, 1 -> generateEvent(event);
       case 2 -> new SetOnSale(event, random.nextInt(4) > 0);
       case 3, 4, 5, 6 -> new CreateHold(event, pickBuyer(), pickSelection(), 1 + random.nextInt(3));
@@ -82,7 +98,9 @@ final class RandomOperations {
 
   Query generateQuery(long lastIndex) {
     ReservationKind kind = random.nextBoolean() ? ReservationKind.HOLD : ReservationKind.ORDER;
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
+      case 12 -> new Query.ListChannels(pickEvent());
+      case 13 -> new Query.ListAccessCodes(pickEvent(), "", random.nextInt(2), 2);
       case 0, 1 -> new GetSeat(pickEvent(), pickSeat());
       case 2, 3 -> new GetSeatRange(pickEvent(), pickSeat(), 1 + random.nextInt(maxSectionSeats));
       case 4, 5 -> new GetEvent(pickEvent());

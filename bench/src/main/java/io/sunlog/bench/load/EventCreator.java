@@ -4,6 +4,8 @@ import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.SetAccessCodesRequest;
+import io.sunlog.api.v1.SetChannelRequest;
 import io.sunlog.bench.workload.Workload;
 import java.io.IOException;
 import java.util.List;
@@ -11,6 +13,11 @@ import java.util.SplittableRandom;
 
 /** Creates a workload's events and presells their seats, from all regions in rotation. */
 final class EventCreator {
+  static final String ACCESS_CODE = "early";
+
+  private static final String CHANNEL = "fans";
+  private static final int MAX_CHANNEL_SEATS = 1_000_000;
+
   private final List<ClientShard> shards;
   private final SetupRequests requests = new SetupRequests("creating the events");
   private int requestCount;
@@ -30,6 +37,34 @@ final class EventCreator {
       }
       for (String eventId : set.eventIds()) {
         submitWrite(Request.newBuilder().setCreateEvent(event.setEventId(eventId)).build());
+      }
+    }
+    requests.awaitAll();
+  }
+
+  /**
+   * Moves the last tenth of each event's seats to a channel, which {@link #ACCESS_CODE} can sell
+   * out.
+   */
+  void createChannels(List<EventSet> sets) throws IOException, InterruptedException {
+    for (EventSet set : sets) {
+      int end = Math.min(set.seatCount(), MAX_CHANNEL_SEATS);
+      int count = Math.ceilDiv(end, 10);
+      var channel =
+          SetChannelRequest.newBuilder().setName(CHANNEL).setFrom(end - count).setCount(count);
+      for (String eventId : set.eventIds()) {
+        submitWrite(Request.newBuilder().setSetChannel(channel.setEventId(eventId)).build());
+      }
+    }
+    requests.awaitAll();
+    var codes =
+        SetAccessCodesRequest.newBuilder()
+            .setChannel(CHANNEL)
+            .addCodes(ACCESS_CODE)
+            .setMaxUses(MAX_CHANNEL_SEATS);
+    for (EventSet set : sets) {
+      for (String eventId : set.eventIds()) {
+        submitWrite(Request.newBuilder().setSetAccessCodes(codes.setEventId(eventId)).build());
       }
     }
     requests.awaitAll();

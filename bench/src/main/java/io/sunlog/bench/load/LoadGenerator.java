@@ -3,6 +3,7 @@ package io.sunlog.bench.load;
 import io.sunlog.bench.statistics.Latency;
 import io.sunlog.bench.statistics.LatencyHistogram;
 import io.sunlog.bench.statistics.RegionStatistics;
+import io.sunlog.bench.workload.OperationType;
 import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.Workload;
 import java.io.IOException;
@@ -50,6 +51,9 @@ public final class LoadGenerator implements AutoCloseable {
     creator.createEvents(eventSets);
     if (workload.orders().presoldShare() > 0) {
       creator.presellSeats(eventSets, workload.orders().presoldShare(), random);
+    }
+    if (workload.hasWrites(OperationType.CODE_HOLD)) {
+      creator.createChannels(eventSets);
     }
   }
 

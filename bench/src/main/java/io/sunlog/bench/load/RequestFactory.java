@@ -1,5 +1,6 @@
 package io.sunlog.bench.load;
 
+import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.ExecuteTransactionRequest;
 import io.sunlog.api.v1.GetEventRequest;
@@ -10,6 +11,7 @@ import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.ReleaseHoldRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.bench.load.ReservationPool.Reservation;
 import io.sunlog.bench.workload.OperationType;
 import io.sunlog.bench.workload.Schedule;
@@ -68,7 +70,7 @@ final class RequestFactory {
     Reservation reservation =
         switch (type) {
           case PURCHASE, RELEASE -> holds.get(set.index()).takeReservation(nowNanos);
-          case REFUND -> orders.get(set.index()).takeReservation(nowNanos);
+          case REFUND, TRANSFER, CHECK_IN -> orders.get(set.index()).takeReservation(nowNanos);
           default -> null;
         };
     if (reservation != null) {
@@ -91,6 +93,14 @@ final class RequestFactory {
                   .setFrom(firstSeat)
                   .setCount(blockSize)
                   .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
+      case CODE_HOLD ->
+          request.setCreateHold(
+              CreateHoldRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setBuyer(buyer)
+                  .setTtlS(settings.holdTtlSeconds())
+                  .setCount(1 + random.nextInt(settings.maxSeatsPerOrder()))
+                  .setAccessCode(EventCreator.ACCESS_CODE));
       case SUMMARY ->
           request.setGetEvent(
               GetEventRequest.newBuilder()
@@ -116,6 +126,13 @@ final class RequestFactory {
           .addReservation(
               new Reservation(
                   hold.getEventId(), id, hold.getBuyer(), sentNanos + holdLifetimeNanos));
+    } else if (response.hasTransferResult()) {
+      TransferOrderRequest transfer = request.getTransferOrder();
+      String id = response.getTransferResult().getOrderId();
+      orders
+          .get(set.index())
+          .addReservation(
+              new Reservation(transfer.getEventId(), id, transfer.getToBuyer(), Long.MAX_VALUE));
     } else if (response.hasOrderResult()) {
       PurchaseHoldRequest purchase = request.getPurchaseHold();
       String id = response.getOrderResult().getOrderId();
@@ -212,6 +229,16 @@ final class RequestFactory {
                   .setEventId(eventId)
                   .setBuyer(buyer)
                   .setHoldId(reservation.id()));
+      case TRANSFER ->
+          request.setTransferOrder(
+              TransferOrderRequest.newBuilder()
+                  .setEventId(eventId)
+                  .setBuyer(buyer)
+                  .setOrderId(reservation.id())
+                  .setToBuyer("recipient-" + reservation.id()));
+      case CHECK_IN ->
+          request.setCheckIn(
+              CheckInRequest.newBuilder().setEventId(eventId).setOrderId(reservation.id()));
       case RELEASE ->
           request.setReleaseHold(
               ReleaseHoldRequest.newBuilder()

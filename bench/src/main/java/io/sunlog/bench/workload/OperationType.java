@@ -8,6 +8,10 @@ public enum OperationType {
   HOLD,
   PURCHASE,
   RELEASE,
+  /** A best-available hold with an access code. */
+  CODE_HOLD,
+  TRANSFER,
+  CHECK_IN,
   REFUND,
   /** A transaction on three events of one sale or catalog. */
   BASKET,

@@ -105,7 +105,16 @@ final class PhaseParser {
         parseTypeShares(getValue(phase, "reads").allowKeys("seat", "range", "summary")),
         parseTypeShares(
             getValue(phase, "writes")
-                .allowKeys("hold", "purchase", "release", "refund", "basket", "mixed_basket")),
+                .allowKeys(
+                    "hold",
+                    "purchase",
+                    "release",
+                    "code_hold",
+                    "transfer",
+                    "check_in",
+                    "refund",
+                    "basket",
+                    "mixed_basket")),
         (int) getNumberOrZero("max_staleness_ms", Integer.MAX_VALUE));
   }
 

@@ -39,6 +39,11 @@ public record Workload(
     return List.copyOf(regions);
   }
 
+  /** Returns whether a phase has a share of {@code type} among its writes. */
+  public boolean hasWrites(OperationType type) {
+    return phases.stream().anyMatch(phase -> phase.mix().writeShares().containsKey(type));
+  }
+
   /** Returns the groups that are on sale during {@code phase}. */
   public List<EventGroup> getOpenSales(Phase phase) {
     return eventGroups.stream().filter(group -> phase.sales().contains(group.name())).toList();

@@ -3,15 +3,21 @@ package io.sunlog.bench.operation;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.BlockSeatsRequest;
+import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.ExchangeSeatsRequest;
+import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.HoldResult;
+import io.sunlog.api.v1.ListAccessCodesRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.SetAccessCodesRequest;
+import io.sunlog.api.v1.SetChannelRequest;
+import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.bench.operation.SampleEvent.Occupancy;
 import io.sunlog.client.Inventory;
@@ -20,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Times every inventory operation on one event through one client. */
@@ -92,10 +99,54 @@ final class OperationTimer {
     var unblock =
         UnblockSeatsRequest.newBuilder().setEventId(id).setCount(event.seatCount()).build();
     timeSuccess("`UnblockSeats`, all", () -> inventory.unblockSeats(unblock));
+    runPresaleOperations(id, 1);
+    runPresaleOperations(id, Math.min(1000, event.seatCount()));
     var addition = AddSectionsRequest.newBuilder().setEventId(id);
     addition.addSectionsBuilder().setName("box").addRowsBuilder().setName("A").setSeats(20);
     timeSuccess("`AddSections`", () -> inventory.addSections(addition.build()));
     timeSuccess("`CancelEvent`", () -> inventory.cancelEvent(id));
+  }
+
+  /** Each request has {@code size} seats or codes. The event has no order before or afterwards. */
+  private void runPresaleOperations(String id, int size) {
+    String name = "c" + size;
+    var channel =
+        SetChannelRequest.newBuilder()
+            .setEventId(id)
+            .setName(name)
+            .setCount(Math.min(1_000_000, event.seatCount()));
+    timeSuccess("`SetChannel`, all", () -> inventory.setChannel(channel.build()));
+    var codes = SetAccessCodesRequest.newBuilder().setEventId(id).setChannel(name).setMaxUses(size);
+    IntStream.range(0, size).forEach(number -> codes.addCodes("%064d".formatted(number)));
+    timeSuccess("`SetAccessCodes`, " + size, () -> inventory.setAccessCodes(codes.build()));
+    var list = ListAccessCodesRequest.newBuilder().setEventId(id).setLimit(size).build();
+    timeSuccess("`ListAccessCodes`, " + size, () -> inventory.listAccessCodes(list));
+    timeSuccess("`ListChannels`", () -> inventory.listChannels(id));
+    var range = GetSeatRangeRequest.newBuilder().setEventId(id).setChannel("public").build();
+    timeSuccess("`GetSeatRange`, 100,000 of a channel", () -> inventory.getSeatRange(range));
+    var order =
+        CreateOrderRequest.newBuilder()
+            .setEventId(id)
+            .setBuyer(BUYER)
+            .setCount(size)
+            .setAdjacent(false)
+            .setAccessCode(codes.getCodes(0));
+    String soldId =
+        timeSuccess(
+                "`CreateOrder` with a code, " + size, () -> inventory.createOrder(order.build()))
+            .getOrderId();
+    var transfer =
+        TransferOrderRequest.newBuilder()
+            .setEventId(id)
+            .setBuyer(BUYER)
+            .setOrderId(soldId)
+            .setToBuyer("bob");
+    String orderId =
+        timeSuccess("`TransferOrder`, " + size, () -> inventory.transferOrder(transfer.build()))
+            .getOrderId();
+    var checkIn = CheckInRequest.newBuilder().setEventId(id).setOrderId(orderId).build();
+    timeSuccess("`CheckIn`, " + size, () -> inventory.checkInSeats(checkIn));
+    inventory.refundOrder(id, orderId, "bob").getValueOrThrow();
   }
 
   private void runCheckout() {

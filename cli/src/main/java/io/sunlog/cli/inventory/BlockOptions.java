@@ -17,7 +17,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that choose the seats to block or unblock, as a picocli mixin. */
+/**
+ * The options that choose the seats to block, to unblock or to move to a channel, as a picocli
+ * mixin.
+ */
 final class BlockOptions {
   @Option(names = "--seats", split = ",", paramLabel = "N", description = "The seats, by number.")
   private List<Integer> seats = new ArrayList<>();
@@ -34,8 +37,13 @@ final class BlockOptions {
   @Option(names = "--row", paramLabel = "NAME", description = "With --section: only this row.")
   private @Nullable String rowName;
 
-  @Option(names = "--note", paramLabel = "TEXT", description = "Text for the change feed.")
-  private String note = "";
+  boolean isEmpty() {
+    return seats.isEmpty()
+        && from == null
+        && count == null
+        && sectionName == null
+        && rowName == null;
+  }
 
   BlockSeatsRequest createBlockRequest(RemoteOptions remote, WriteOptions write, String eventId)
       throws IOException {
@@ -46,8 +54,7 @@ final class BlockOptions {
       throw remote.createUsageError(
           "give exactly one of --seats, --from with --count, and --section with an optional --row");
     }
-    var request =
-        BlockSeatsRequest.newBuilder().setEventId(eventId).addAllSeats(seats).setNote(note);
+    var request = BlockSeatsRequest.newBuilder().setEventId(eventId).addAllSeats(seats);
     if (from != null && count != null) {
       request.setFrom(from).setCount(count);
     } else if (sectionName != null) {
@@ -71,7 +78,6 @@ final class BlockOptions {
         .addAllSeats(seats)
         .setFrom(block.getFrom())
         .setCount(block.getCount())
-        .setNote(note)
         .build();
   }
 

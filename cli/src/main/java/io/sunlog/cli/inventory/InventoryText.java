@@ -2,6 +2,7 @@ package io.sunlog.cli.inventory;
 
 import io.sunlog.api.v1.AddedSections;
 import io.sunlog.api.v1.CategorySummary;
+import io.sunlog.api.v1.CheckInResult;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ExchangeResult;
@@ -16,6 +17,7 @@ import io.sunlog.api.v1.Seat;
 import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.SectionSummary;
+import io.sunlog.api.v1.TransferResult;
 import io.sunlog.cli.remote.TextTable;
 import io.sunlog.client.SeatDirectory;
 import io.sunlog.client.SeatDirectory.NumberedRow;
@@ -46,6 +48,23 @@ final class InventoryText {
     OrderResult order = response.getOrderResult();
     return "order %s, seats %s, index %d"
         .formatted(order.getOrderId(), formatSeats(order.getSeatsList()), response.getIndex());
+  }
+
+  static String formatTransferResult(Response response) {
+    TransferResult transfer = response.getTransferResult();
+    return "order %s, seats %s, from order %s, remaining %s, index %d"
+        .formatted(
+            transfer.getOrderId(),
+            formatSeats(transfer.getSeatsList()),
+            transfer.getFromOrderId(),
+            formatSeats(transfer.getRemainingSeatsList()),
+            response.getIndex());
+  }
+
+  static String formatCheckInResult(Response response) {
+    CheckInResult checkIn = response.getCheckInResult();
+    return "order %s, checked in %s, index %d"
+        .formatted(checkIn.getOrderId(), formatSeats(checkIn.getSeatsList()), response.getIndex());
   }
 
   static String formatRefundResult(Response response) {
@@ -90,7 +109,8 @@ final class InventoryText {
             : ", section %s, row %s, label %s"
                 .formatted(seat.getSection(), seat.getRow(), seat.getLabel());
     String category = seat.getCategory().isEmpty() ? "" : ", category " + seat.getCategory();
-    return formatState(seat) + TextTable.escapeText(location + category);
+    String channel = seat.getChannel().isEmpty() ? "" : ", channel " + seat.getChannel();
+    return formatState(seat) + TextTable.escapeText(location + category + channel);
   }
 
   private static String formatState(Seat seat) {
@@ -222,6 +242,9 @@ final class InventoryText {
     TextTable table = new TextTable("ORDER", "BUYER", "SEATS", "PAYMENT REFERENCE");
     for (Order order : orders) {
       String seats = formatSeats(order.getSeatsList());
+      if (order.hasCheckedInSeats()) {
+        seats += " (checked in: " + formatSeats(order.getCheckedInSeats().getNumbersList()) + ")";
+      }
       table.addRow(order.getOrderId(), order.getBuyer(), seats, order.getPaymentReference());
     }
     return PageOptions.formatPage(table, nextPageToken);

@@ -1,9 +1,11 @@
 package io.sunlog.cli.inventory;
 
+import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatList;
+import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.WriteOptions;
 import java.io.IOException;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Parameters;
 /** {@code sunlog order}. */
 @Command(
     name = "order",
-    description = "Create, refund, exchange and read orders.",
+    description = "Create, refund, exchange, transfer, check in and read orders.",
     synopsisSubcommandLabel = "COMMAND")
 public final class OrderCommand {
   private static final String FROM_BLOCKED_DESCRIPTION =
@@ -113,6 +115,71 @@ public final class OrderCommand {
         remote,
         Request.newBuilder().setExchangeSeats(request),
         InventoryText::formatExchangeResult);
+  }
+
+  @Command(
+      name = "transfer",
+      description = "Move seats of an order to a new order of another buyer.")
+  void transferOrder(
+      @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Parameters(index = "1", paramLabel = "ORDER", description = "The order id.") String orderId,
+      @Option(names = "--buyer", required = true, paramLabel = "BUYER", description = "The buyer.")
+          String buyer,
+      @Option(
+              names = "--to-buyer",
+              required = true,
+              paramLabel = "BUYER",
+              description = "The recipient.")
+          String toBuyer,
+      @Option(
+              names = "--seats",
+              split = ",",
+              paramLabel = "N",
+              description = "The seats to transfer. Default: all.")
+          @Nullable List<Integer> seats,
+      @Mixin RemoteOptions remote,
+      @Mixin WriteOptions write)
+      throws IOException {
+    var request =
+        TransferOrderRequest.newBuilder()
+            .setEventId(eventId)
+            .setOrderId(orderId)
+            .setBuyer(buyer)
+            .setToBuyer(toBuyer);
+    if (seats != null) {
+      request.setSeats(createSeatList(remote, "--seats", seats));
+    }
+    write.runWrite(
+        remote,
+        Request.newBuilder().setTransferOrder(request),
+        InventoryText::formatTransferResult);
+  }
+
+  @Command(name = "check-in", description = "Admit seats of an order, each only once.")
+  void checkInSeats(
+      @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Parameters(index = "1", paramLabel = "ORDER", description = "The order id.") String orderId,
+      @Option(
+              names = "--seats",
+              split = ",",
+              paramLabel = "N",
+              description = "The seats to admit. Default: all.")
+          @Nullable List<Integer> seats,
+      @Option(
+              names = "--gate",
+              defaultValue = "",
+              paramLabel = "TEXT",
+              description = "Text for the change feed.")
+          String gate,
+      @Mixin RemoteOptions remote,
+      @Mixin WriteOptions write)
+      throws IOException {
+    var request = CheckInRequest.newBuilder().setEventId(eventId).setOrderId(orderId).setGate(gate);
+    if (seats != null) {
+      request.setSeats(createSeatList(remote, "--seats", seats));
+    }
+    write.runWrite(
+        remote, Request.newBuilder().setCheckIn(request), InventoryText::formatCheckInResult);
   }
 
   /** A request without seats applies to the whole order, so an option without any is an error. */

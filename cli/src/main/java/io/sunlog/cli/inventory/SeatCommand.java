@@ -1,5 +1,6 @@
 package io.sunlog.cli.inventory;
 
+import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.cli.remote.RemoteOptions;
@@ -42,12 +43,24 @@ public final class SeatCommand {
               paramLabel = "N",
               description = "The number of seats. Default: 1000.")
           int count,
+      @Option(
+              names = "--channel",
+              defaultValue = "",
+              paramLabel = "NAME",
+              description = "Show a dash for each seat outside this channel.")
+          String channel,
       @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
+    var request =
+        GetSeatRangeRequest.newBuilder()
+            .setEventId(eventId)
+            .setFrom(from)
+            .setCount(count)
+            .setChannel(channel);
     read.runRead(
         remote,
-        inventory -> inventory.getSeatRange(eventId, from, count),
+        inventory -> inventory.getSeatRange(request.build()),
         InventoryText::formatSeatRange);
   }
 
@@ -82,10 +95,16 @@ public final class SeatCommand {
   void blockSeats(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
       @Mixin BlockOptions seats,
+      @Option(
+              names = "--note",
+              defaultValue = "",
+              paramLabel = "TEXT",
+              description = "Text for the change feed.")
+          String note,
       @Mixin RemoteOptions remote,
       @Mixin WriteOptions write)
       throws IOException {
-    var request = seats.createBlockRequest(remote, write, eventId);
+    var request = seats.createBlockRequest(remote, write, eventId).toBuilder().setNote(note);
     write.runWrite(
         remote, Request.newBuilder().setBlockSeats(request), InventoryText::formatBlockResult);
   }
@@ -94,10 +113,16 @@ public final class SeatCommand {
   void unblockSeats(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
       @Mixin BlockOptions seats,
+      @Option(
+              names = "--note",
+              defaultValue = "",
+              paramLabel = "TEXT",
+              description = "Text for the change feed.")
+          String note,
       @Mixin RemoteOptions remote,
       @Mixin WriteOptions write)
       throws IOException {
-    var request = seats.createUnblockRequest(remote, write, eventId);
+    var request = seats.createUnblockRequest(remote, write, eventId).toBuilder().setNote(note);
     write.runWrite(
         remote, Request.newBuilder().setUnblockSeats(request), InventoryText::formatBlockResult);
   }

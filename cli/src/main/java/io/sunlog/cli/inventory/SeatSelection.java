@@ -28,6 +28,15 @@ final class SeatSelection {
   @Option(names = "--no-adjacent", description = "With --count: allow seats that are not adjacent.")
   private boolean allowSeparateSeats;
 
+  @Option(names = "--channel", paramLabel = "NAME", description = "Take seats of this channel.")
+  private String channel = "";
+
+  @Option(
+      names = "--access-code",
+      paramLabel = "CODE",
+      description = "Take seats of this code's channel.")
+  private String accessCode = "";
+
   CreateHoldRequest.Builder createHoldRequest(RemoteOptions remote) {
     requireOneSelection(remote);
     var request =
@@ -35,7 +44,9 @@ final class SeatSelection {
             .addAllSeats(seats)
             .setCount(count)
             .setSection(section)
-            .setCategory(category);
+            .setCategory(category)
+            .setChannel(channel)
+            .setAccessCode(accessCode);
     return allowSeparateSeats ? request.setAdjacent(false) : request;
   }
 
@@ -46,7 +57,9 @@ final class SeatSelection {
             .addAllSeats(seats)
             .setCount(count)
             .setSection(section)
-            .setCategory(category);
+            .setCategory(category)
+            .setChannel(channel)
+            .setAccessCode(accessCode);
     return allowSeparateSeats ? request.setAdjacent(false) : request;
   }
 
@@ -57,7 +70,9 @@ final class SeatSelection {
             .addAllSeats(seats)
             .setCount(count)
             .setSection(section)
-            .setCategory(category);
+            .setCategory(category)
+            .setChannel(channel)
+            .setAccessCode(accessCode);
     return allowSeparateSeats ? request.setAdjacent(false) : request;
   }
 

@@ -17,6 +17,7 @@ import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.GetStatusRequest;
+import io.sunlog.api.v1.ListAccessCodesRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -146,6 +147,11 @@ class AccessControlTest {
     assertThat(connectAs("read", transport).getInventory().getSeatMap("absent", ""))
         .isInstanceOf(Result.Rejected.class);
     assertRefused(connectAs("feed", transport).getInventory().blockSeats(block), "forbidden");
+    var codes = ListAccessCodesRequest.newBuilder().setEventId("absent").build();
+    Inventory reader = connectAs("read", transport).getInventory();
+    assertThat(reader.listChannels("absent")).isInstanceOf(Result.Rejected.class);
+    assertRefused(reader.listAccessCodes(codes), "forbidden");
+    assertThat(writer.listAccessCodes(codes)).isInstanceOf(Result.Rejected.class);
     assertThat(writer.blockSeats(block)).isInstanceOf(Result.Rejected.class);
     assertRefused(writer.cancelEvent("absent"), "forbidden");
     assertThat(connectAs("admin", transport).getInventory().cancelEvent("absent"))

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.BlockSeatsRequest;
+import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
+import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.ExchangeSeatsRequest;
+import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.Hold;
+import io.sunlog.api.v1.ListAccessCodesRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -19,7 +23,10 @@ import io.sunlog.api.v1.ReleaseHoldRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.SetAccessCodesRequest;
+import io.sunlog.api.v1.SetChannelRequest;
 import io.sunlog.api.v1.SetPolicyRequest;
+import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.api.v1.UpdateEventRequest;
 import io.sunlog.client.ChangeFeed;
@@ -155,6 +162,7 @@ class ClientTransportsTest {
     String orderId = order.getValueOrThrow().getOrderId();
     check.accept(order);
     check.accept(inventory.purchaseHold(purchase.build()));
+    runPresaleOperations(inventory, check);
     runBoxOfficeOperations(inventory, orderId, check);
     check.accept(inventory.getOrder("e", orderId));
     check.accept(
@@ -170,6 +178,43 @@ class ClientTransportsTest {
     check.accept(inventory.getSeat("e", -1));
     check.accept(inventory.deleteEvent("e"));
     check.accept(inventory.appendRecord(ByteString.copyFromUtf8("record")));
+  }
+
+  private static void runPresaleOperations(Inventory inventory, Consumer<Result<?>> check) {
+    var channel =
+        SetChannelRequest.newBuilder().setEventId("e").setName("fans").setFrom(16).setCount(4);
+    check.accept(inventory.setChannel(channel.setPresale(true).setCodeRequired(false).build()));
+    var codes =
+        SetAccessCodesRequest.newBuilder().setEventId("e").setChannel("fans").addCodes(BUYER);
+    check.accept(inventory.setAccessCodes(codes.setMaxUses(2).build()));
+    var order =
+        inventory.createOrder(
+            CreateOrderRequest.newBuilder()
+                .setEventId("e")
+                .setBuyer(BUYER)
+                .setCount(2)
+                .setAccessCode(BUYER)
+                .build());
+    check.accept(order);
+    var transfer =
+        TransferOrderRequest.newBuilder().setEventId("e").setBuyer(BUYER).setToBuyer("bob");
+    var moved =
+        inventory.transferOrder(transfer.setOrderId(order.getValueOrThrow().getOrderId()).build());
+    check.accept(moved);
+    String orderId = moved.getValueOrThrow().getOrderId();
+    var checkIn = CheckInRequest.newBuilder().setEventId("e").setOrderId(orderId).setGate("north");
+    check.accept(
+        inventory.checkInSeats(checkIn.setSeats(SeatList.newBuilder().addNumbers(17)).build()));
+    check.accept(inventory.getOrder("e", orderId));
+    check.accept(inventory.getSeat("e", 17));
+    check.accept(inventory.listChannels("e"));
+    check.accept(
+        inventory.listAccessCodes(
+            ListAccessCodesRequest.newBuilder().setEventId("e").setCode(BUYER).build()));
+    check.accept(
+        inventory.getSeatRange(
+            GetSeatRangeRequest.newBuilder().setEventId("e").setChannel("fans").build()));
+    check.accept(inventory.refundOrder("e", orderId, "bob"));
   }
 
   private static void runBoxOfficeOperations(

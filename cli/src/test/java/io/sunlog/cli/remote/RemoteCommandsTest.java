@@ -241,6 +241,15 @@ class RemoteCommandsTest {
           order refund e o --buyer b | refund_order {ID event_id: 'e' buyer: 'b' order_id: 'o'}
           order refund e o --buyer b --seats 3 | refund_order {ID event_id: 'e' buyer: 'b' order_id: 'o' seats {numbers: 3}}
           order exchange e o --buyer b --return 3 --count 2 --category c | exchange_seats {ID event_id: 'e' buyer: 'b' order_id: 'o' returned_seats {numbers: 3} count: 2 category: 'c'}
+          order transfer e o --buyer b --to-buyer c --seats 3 | transfer_order {ID event_id: 'e' buyer: 'b' order_id: 'o' to_buyer: 'c' seats {numbers: 3}}
+          order check-in e o --gate g | check_in {ID event_id: 'e' order_id: 'o' gate: 'g'}
+          order create e --buyer b --count 1 --channel c --access-code x | create_order {ID event_id: 'e' buyer: 'b' count: 1 channel: 'c' access_code: 'x'}
+          channel set e c --from 2 --count 3 --presale --no-code-required | set_channel {ID event_id: 'e' name: 'c' from: 2 count: 3 presale: true code_required: false}
+          channel set e public --from-channel c | set_channel {ID event_id: 'e' name: 'public' from_channel: 'c'}
+          channel set-codes e c x y --max-uses 4 | set_access_codes {ID event_id: 'e' channel: 'c' codes: ['x', 'y'] max_uses: 4}
+          channel list e | list_channels {event_id: 'e'}
+          channel list-codes e --code x | list_access_codes {event_id: 'e' code: 'x'}
+          seat list e --channel c | get_seat_range {event_id: 'e' count: 1000 channel: 'c'}
           hold list e | list_holds {event_id: 'e'}
           order list e | list_orders {event_id: 'e'}
           order get e o | get_order {event_id: 'e' order_id: 'o'}

@@ -67,6 +67,14 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
       case UPDATE_EVENT -> createRoute(POST, event + "/update", none);
       case CANCEL_EVENT -> createRoute(POST, event + "/cancel", none);
       case EXCHANGE_SEATS -> createRoute(POST, order + "/exchange", ResultCase.EXCHANGE_RESULT);
+      case TRANSFER_ORDER -> createRoute(POST, order + "/transfer", ResultCase.TRANSFER_RESULT);
+      case CHECK_IN -> createRoute(POST, order + "/check-in", ResultCase.CHECK_IN_RESULT);
+      case SET_CHANNEL -> createRoute(POST, event + "/channels", ResultCase.CHANNEL_RESULT);
+      case SET_ACCESS_CODES ->
+          createRoute(POST, event + "/access-codes", ResultCase.ACCESS_CODES_RESULT);
+      case LIST_CHANNELS -> createRoute(GET, event + "/channels", ResultCase.CHANNEL_LIST);
+      case LIST_ACCESS_CODES ->
+          createRoute(GET, event + "/access-codes", ResultCase.ACCESS_CODE_PAGE);
       case GET_SEAT_MAP -> createRoute(GET, event + "/map", ResultCase.SEAT_MAP);
       case REFUND_ORDER -> createRoute(POST, order + "/refund", ResultCase.REFUND_RESULT);
       case EXECUTE_TRANSACTION -> createRoute(POST, "transactions", ResultCase.TRANSACTION_RESULT);

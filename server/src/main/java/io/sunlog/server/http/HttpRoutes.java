@@ -52,6 +52,17 @@ final class HttpRoutes {
               "POST /v1/events/:event_id/orders/:order_id/exchange",
               Request.EXCHANGE_SEATS_FIELD_NUMBER),
           createRoute("GET /v1/events/:event_id/map", Request.GET_SEAT_MAP_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/orders/:order_id/transfer",
+              Request.TRANSFER_ORDER_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/orders/:order_id/check-in", Request.CHECK_IN_FIELD_NUMBER),
+          createRoute("POST /v1/events/:event_id/channels", Request.SET_CHANNEL_FIELD_NUMBER),
+          createRoute(
+              "POST /v1/events/:event_id/access-codes", Request.SET_ACCESS_CODES_FIELD_NUMBER),
+          createRoute("GET /v1/events/:event_id/channels", Request.LIST_CHANNELS_FIELD_NUMBER),
+          createRoute(
+              "GET /v1/events/:event_id/access-codes", Request.LIST_ACCESS_CODES_FIELD_NUMBER),
           createRoute("POST /v1/events/:event_id/sections", Request.ADD_SECTIONS_FIELD_NUMBER),
           createRoute("POST /v1/events/:event_id/block", Request.BLOCK_SEATS_FIELD_NUMBER),
           createRoute("POST /v1/events/:event_id/unblock", Request.UNBLOCK_SEATS_FIELD_NUMBER),

@@ -16,14 +16,15 @@ public enum Role {
       case GET_SEAT,
           GET_SEAT_RANGE,
           GET_SEAT_MAP,
+          LIST_CHANNELS,
           GET_EVENT,
           LIST_EVENTS,
           GET_STATUS,
           GET_POLICY,
           EXPLAIN_CONTROLLER ->
           READ;
-      // These reads show buyers and payment references.
-      case GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> FEED;
+      // These reads show buyers, payment references and access codes.
+      case LIST_ACCESS_CODES, GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> FEED;
       case CREATE_CLIENT,
           CREATE_EVENT,
           UPDATE_EVENT,
@@ -41,6 +42,10 @@ public enum Role {
           ADD_SECTIONS,
           BLOCK_SEATS,
           UNBLOCK_SEATS,
+          TRANSFER_ORDER,
+          CHECK_IN,
+          SET_CHANNEL,
+          SET_ACCESS_CODES,
           APPEND_RECORD ->
           WRITE;
       default -> ADMIN;

@@ -71,6 +71,12 @@ final class CommandFormatter {
                   .setTtlS(extend.ttlSeconds()));
       case Command.RefundOrder refund -> request.setRefundOrder(formatRefund(refund));
       case Command.ExchangeSeats exchange -> request.setExchangeSeats(formatExchange(exchange));
+      case Command.TransferOrder transfer ->
+          request.setTransferOrder(TicketTranslator.formatTransfer(transfer));
+      case Command.CheckIn checkIn -> request.setCheckIn(TicketTranslator.formatCheckIn(checkIn));
+      case Command.SetChannel set -> request.setSetChannel(ChannelTranslator.formatChannel(set));
+      case Command.SetAccessCodes set ->
+          request.setSetAccessCodes(ChannelTranslator.formatCodes(set));
       case Command.AddSections add ->
           request.setAddSections(
               AddSectionsRequest.newBuilder()
@@ -117,6 +123,8 @@ final class CommandFormatter {
         ExchangeSeatsRequest.newBuilder()
             .setEventId(exchange.eventId())
             .setBuyer(exchange.buyer())
+            .setChannel(exchange.access().channel())
+            .setAccessCode(exchange.access().code())
             .setOrderId(ReservationIds.ORDER.formatId(exchange.orderId()))
             .setFromBlocked(exchange.fromBlocked())
             .setPaymentReference(exchange.paymentReference());
@@ -167,6 +175,8 @@ final class CommandFormatter {
         CreateHoldRequest.newBuilder()
             .setEventId(hold.eventId())
             .setBuyer(hold.buyer())
+            .setChannel(hold.access().channel())
+            .setAccessCode(hold.access().code())
             .setTtlS(hold.ttlSeconds());
     return switch (hold.selection()) {
       case SeatSelection.Named named -> request.addAllSeats(listSeats(named.seats()));
@@ -184,6 +194,8 @@ final class CommandFormatter {
         CreateOrderRequest.newBuilder()
             .setEventId(order.eventId())
             .setBuyer(order.buyer())
+            .setChannel(order.access().channel())
+            .setAccessCode(order.access().code())
             .setPaymentReference(order.paymentReference())
             .setFromBlocked(order.fromBlocked());
     return switch (order.selection()) {

@@ -16,6 +16,7 @@ import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.Limits;
+import io.sunlog.inventory.SeatAccess;
 import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.SeatSet;
 import java.util.List;
@@ -47,7 +48,8 @@ final class CommandTranslator {
                 hold.getSection(),
                 hold.getCategory(),
                 !hold.hasAdjacent() || hold.getAdjacent()),
-            hold.hasTtlS() ? hold.getTtlS() : DEFAULT_TTL_SECONDS);
+            hold.hasTtlS() ? hold.getTtlS() : DEFAULT_TTL_SECONDS,
+            SeatAccess.createAccess(hold.getChannel(), hold.getAccessCode()));
       }
       case CREATE_ORDER -> {
         CreateOrderRequest order = request.getCreateOrder();
@@ -61,7 +63,8 @@ final class CommandTranslator {
                 order.getCategory(),
                 !order.hasAdjacent() || order.getAdjacent()),
             order.getPaymentReference(),
-            order.getFromBlocked());
+            order.getFromBlocked(),
+            SeatAccess.createAccess(order.getChannel(), order.getAccessCode()));
       }
       case PURCHASE_HOLD -> {
         PurchaseHoldRequest purchase = request.getPurchaseHold();
@@ -95,6 +98,10 @@ final class CommandTranslator {
             parseOrderSeats("seats", refund.hasSeats(), refund.getSeats()));
       }
       case EXCHANGE_SEATS -> parseExchange(request.getExchangeSeats());
+      case TRANSFER_ORDER -> TicketTranslator.parseTransfer(request.getTransferOrder());
+      case CHECK_IN -> TicketTranslator.parseCheckIn(request.getCheckIn());
+      case SET_CHANNEL -> ChannelTranslator.parseChannel(request.getSetChannel());
+      case SET_ACCESS_CODES -> ChannelTranslator.parseCodes(request.getSetAccessCodes());
       case ADD_SECTIONS -> {
         AddSectionsRequest add = request.getAddSections();
         yield new Command.AddSections(
@@ -160,7 +167,7 @@ final class CommandTranslator {
   }
 
   /** An absent list selects all seats of the order, which an empty selection must never do. */
-  private static int[] parseOrderSeats(String fieldName, boolean present, SeatList seats) {
+  static int[] parseOrderSeats(String fieldName, boolean present, SeatList seats) {
     if (present && seats.getNumbersCount() == 0) {
       throw new IllegalArgumentException(
           fieldName + " is empty; omit it to select all of the order's seats");
@@ -176,7 +183,7 @@ final class CommandTranslator {
     return numbers;
   }
 
-  private static SeatSet parseSeatSet(List<Integer> seats, int from, int count) {
+  static SeatSet parseSeatSet(List<Integer> seats, int from, int count) {
     if (seats.isEmpty()) {
       if (count == 0) {
         throw new IllegalArgumentException(
@@ -204,6 +211,7 @@ final class CommandTranslator {
             exchange.getCategory(),
             !exchange.hasAdjacent() || exchange.getAdjacent()),
         exchange.getPaymentReference(),
-        exchange.getFromBlocked());
+        exchange.getFromBlocked(),
+        SeatAccess.createAccess(exchange.getChannel(), exchange.getAccessCode()));
   }
 }

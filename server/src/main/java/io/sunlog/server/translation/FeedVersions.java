@@ -25,12 +25,12 @@ public final class FeedVersions {
 
   /** Returns whether the entry of {@code command} needs {@link #convertToVersion1}. */
   public static boolean needsVersion2(@Nullable Command command) {
-    return command instanceof Command.Transaction;
+    return command instanceof Command.Transaction || command instanceof Command.TransferOrder;
   }
 
   /** As {@link #needsVersion2(Command)}, for the request of an entry. */
   public static boolean needsVersion2(Request request) {
-    return request.hasExecuteTransaction();
+    return request.hasExecuteTransaction() || request.hasTransferOrder();
   }
 
   /**
@@ -39,6 +39,9 @@ public final class FeedVersions {
    */
   public static @Nullable List<LogEntry> convertToVersion1(LogEntry entry, String eventId) {
     WriteEntry write = entry.getWrite();
+    if (write.getRequest().hasTransferOrder() && !write.getResult().hasTransferResult()) {
+      return List.of(entry);
+    }
     List<WriteEntry> selected =
         (write.getResult().getTransactionResult().hasFailedWrite()
                 ? List.of(extractFailedWrite(write))
@@ -50,7 +53,7 @@ public final class FeedVersions {
                             || FeedEntries.getEventId(part.getRequest()).equals(eventId))
                 .toList();
     return selected.size() > 1
-            || selected.stream().anyMatch(part -> needsVersion2(part.getRequest()))
+            || selected.stream().anyMatch(part -> part.getResult().hasTransferResult())
         ? null
         : selected.stream().map(part -> entry.toBuilder().setWrite(part).build()).toList();
   }

@@ -24,7 +24,8 @@ final class QueryTranslator {
         yield new Query.GetSeatRange(
             get.getEventId(),
             get.getFrom(),
-            get.getCount() == 0 ? Limits.MAX_RANGE_SEATS : get.getCount());
+            get.getCount() == 0 ? Limits.MAX_RANGE_SEATS : get.getCount(),
+            get.getChannel());
       }
       case GET_EVENT ->
           new Query.GetEvent(
@@ -37,6 +38,10 @@ final class QueryTranslator {
       case LIST_EVENTS ->
           new Query.ListEvents(
               request.getListEvents().getPageToken(), getLimit(request.getListEvents().getLimit()));
+      case LIST_CHANNELS -> new Query.ListChannels(request.getListChannels().getEventId());
+      case LIST_ACCESS_CODES ->
+          ChannelTranslator.parseCodeList(
+              request.getListAccessCodes(), getLimit(request.getListAccessCodes().getLimit()));
       case GET_HOLD ->
           new Query.GetReservation(
               request.getGetHold().getEventId(),

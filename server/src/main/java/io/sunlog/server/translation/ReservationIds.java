@@ -11,7 +11,9 @@ enum ReservationIds {
   HOLD("h", "hold_id"),
   ORDER("o", "order_id"),
   /** Only as the page token of a seat map, with a section index. */
-  SECTION("s", "page_token");
+  SECTION("s", "page_token"),
+  /** Only as the page token of access codes, with a code's number. */
+  ACCESS_CODE("c", "page_token");
 
   /** No log entry has this index. */
   private static final long ABSENT_ID = 0;

@@ -93,6 +93,7 @@ final class ResultEncoder {
       output.writeText(Seat.LABEL_FIELD_NUMBER, names.label());
       output.writeText(Seat.CATEGORY_FIELD_NUMBER, names.category());
     }
+    output.writeText(Seat.CHANNEL_FIELD_NUMBER, seat.channel());
     output.endMessage(start);
   }
 

@@ -1,9 +1,11 @@
 package io.sunlog.server.translation;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.sunlog.api.v1.AccessCodesResult;
 import io.sunlog.api.v1.AddedSections;
 import io.sunlog.api.v1.BlockResult;
 import io.sunlog.api.v1.CategorySummary;
+import io.sunlog.api.v1.ChannelResult;
 import io.sunlog.api.v1.EventListing;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
@@ -110,6 +112,20 @@ final class ResultTranslator {
               .setOutcome(Outcome.OUTCOME_REJECTED)
               .setReason(Rejection.HOLD_NOT_FOUND.getReason())
               .setOrder(formatOrder(purchased.order()));
+      case Result.Transferred moved ->
+          response.setTransferResult(TicketTranslator.formatTransferred(moved));
+      case Result.CheckedIn admitted ->
+          response.setCheckInResult(TicketTranslator.formatCheckedIn(admitted));
+      case Result.ChannelChanged changed ->
+          response.setChannelResult(
+              ChannelResult.newBuilder().setChangedCount(changed.changedCount()));
+      case Result.AccessCodesSet set ->
+          response.setAccessCodesResult(
+              AccessCodesResult.newBuilder().setCreatedCount(set.createdCount()));
+      case Result.ChannelList list ->
+          response.setChannelList(ChannelTranslator.formatChannelList(list));
+      case Result.AccessCodePage page ->
+          response.setAccessCodePage(ChannelTranslator.formatCodePage(page));
       case Result.SectionsAdded added ->
           response.setAddedSections(
               AddedSections.newBuilder()
@@ -152,7 +168,7 @@ final class ResultTranslator {
   }
 
   private static Seat.Builder formatSeat(Result.Seat seat) {
-    Seat.Builder message = Seat.newBuilder();
+    Seat.Builder message = Seat.newBuilder().setChannel(seat.channel());
     Result.SeatDescription names = seat.description();
     if (names != null) {
       message
@@ -239,7 +255,12 @@ final class ResultTranslator {
   }
 
   private static Order formatOrder(Reservation order) {
-    return Order.newBuilder()
+    Order.Builder message = Order.newBuilder();
+    int[] checkedIn = order.listCheckedInSeats();
+    if (checkedIn.length > 0) {
+      message.setCheckedInSeats(TicketTranslator.formatSeatList(checkedIn));
+    }
+    return message
         .setOrderId(ReservationIds.ORDER.formatId(order.id()))
         .setBuyer(order.buyer())
         .addAllSeats(CommandFormatter.listSeats(order.seats()))

@@ -54,9 +54,15 @@ public final class SeatChangeTranslator {
           Command.SetOnSaleAsScheduled _,
           Command.UpdateEvent _,
           Command.CancelEvent _,
+          Command.TransferOrder _,
+          Command.CheckIn _,
+          Command.SetAccessCodes _,
           Command.ExtendHold _ ->
           List.of();
       case Command.CreateEvent _, Command.DeleteEvent _, Command.AddSections _ -> null;
+      // No state changes, but a snapshot tells the watchers to read the channels again.
+      case Command.SetChannel _ ->
+          ((Result.ChannelChanged) result).changedCount() == 0 ? List.of() : null;
       case Command.SetBlocked set -> translateBlock(index, set, (Result.BlockChanged) result);
       case Command.SeatRequest _,
           Command.PurchaseHold _,

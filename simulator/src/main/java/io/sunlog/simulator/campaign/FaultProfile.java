@@ -10,6 +10,9 @@ public enum FaultProfile {
   /** The standard faults, except stopped clocks, and reads that accept staleness. */
   STALE_READS,
 
+  /** The standard faults, with transactions, channels, access codes, transfers and check-ins. */
+  PRESALES,
+
   /** The standard faults, with scheduled openings and closings, and reads of totals. */
   SCHEDULED_SALES,
 

@@ -29,6 +29,7 @@ final class RandomRequests {
   private final Set<String> cancelledEvents = new HashSet<>();
   private @Nullable RandomSchedules schedules;
   private boolean drawsTransactions;
+  private @Nullable RandomPresales presales;
 
   RandomRequests(RandomChoices choices) {
     this.choices = choices;
@@ -43,9 +44,13 @@ final class RandomRequests {
     drawsTransactions = true;
   }
 
+  void addPresales() {
+    presales = new RandomPresales(choices::drawIndex, RandomSeatMaps.INITIAL_SEAT_COUNT);
+  }
+
   /** Returns a write without a client id and a sequence. */
   Request drawWrite() {
-    Request write = drawUnscheduledWrite();
+    Request write = drawSingleWrite();
     if (drawsTransactions && InventoryModel.isTransactional(write) && choices.drawBoolean(0.4)) {
       return drawTransaction(write);
     }
@@ -56,7 +61,7 @@ final class RandomRequests {
     Request.Builder request = Request.newBuilder();
     var transaction = request.getExecuteTransactionBuilder().addWrites(firstWrite);
     for (int remaining = choices.drawInteger(1, 4); remaining > 0; remaining--) {
-      Request write = drawUnscheduledWrite();
+      Request write = drawSingleWrite();
       if (InventoryModel.isTransactional(write)) {
         transaction.addWrites(write);
       }
@@ -64,7 +69,14 @@ final class RandomRequests {
     return request.build();
   }
 
-  private Request drawUnscheduledWrite() {
+  private Request drawSingleWrite() {
+    Request write = drawPublicWrite();
+    return presales == null
+        ? write
+        : presales.varyWrite(write.toBuilder(), choices.drawElement(EVENT_IDS)).build();
+  }
+
+  private Request drawPublicWrite() {
     String eventId = choices.drawElement(EVENT_IDS);
     String buyer = choices.drawElement(BUYERS);
     int seat = drawSeat();
@@ -213,7 +225,7 @@ final class RandomRequests {
       case 13 -> request.getListOrdersBuilder().setEventId(eventId).setLimit(choices.drawIndex(3));
       default -> request.mergeFrom(InventoryRequests.getSeat(eventId, drawSeat()));
     }
-    return request.build();
+    return (presales == null ? request : presales.varyRead(request, eventId)).build();
   }
 
   /** Remembers what {@code write} created, and returns a read that is likely to show its effect. */
@@ -224,6 +236,10 @@ final class RandomRequests {
         reads.add(observeWrite(write.getExecuteTransaction().getWrites(reads.size()), result));
       }
       return choices.drawElement(reads);
+    }
+
+    if (presales != null) {
+      presales.observeWrite(write, response);
     }
     if (response.hasHoldResult() && write.hasCreateHold()) {
       var hold = response.getHoldResult();

@@ -102,6 +102,9 @@ public final class Simulation {
       workload.addScheduledSales();
     } else if (profile == FaultProfile.TRANSACTIONS) {
       workload.addTransactions();
+    } else if (profile == FaultProfile.PRESALES) {
+      workload.addPresales();
+      workload.addTransactions();
     }
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {

@@ -72,6 +72,10 @@ final class Workload {
     cluster.enableStaleReads();
   }
 
+  void addPresales() {
+    requests.addPresales();
+  }
+
   void addScheduledSales() {
     requests.addSchedules(new RandomSchedules(cluster, choices));
   }

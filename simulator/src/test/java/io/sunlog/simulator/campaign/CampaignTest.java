@@ -45,6 +45,20 @@ class CampaignTest {
   }
 
   @Test
+  void findsNoViolationWithPresales() throws Exception {
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            1,
+            20,
+            2,
+            seed ->
+                Simulation.runSeed(
+                    seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.PRESALES, null));
+
+    assertThat(summary.failures()).isEmpty();
+  }
+
+  @Test
   void findsNoViolationWithScheduledSales() throws Exception {
     Campaign.Summary summary =
         Campaign.runSeeds(

@@ -12,6 +12,7 @@ import io.sunlog.inventory.ReservationKind;
 import io.sunlog.inventory.ResultCodec;
 import io.sunlog.inventory.Row;
 import io.sunlog.inventory.SaleTimes;
+import io.sunlog.inventory.SeatAccess;
 import io.sunlog.inventory.SeatPlan;
 import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.SeatSet;
@@ -44,6 +45,9 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Query.ListReservations("e", ReservationKind.ORDER, "x", 0, 2),
             new Query.ListReservations("e", ReservationKind.ORDER, "", 0, 2),
             new Query.GetSeatMap("e", 0),
+            new Query.GetSeatRange("e", 0, 12, "c"),
+            new Query.ListChannels("e"),
+            new Query.ListAccessCodes("e", "", 0, 2),
             new Query.ListEvents("", 2));
     List<Row> rows =
         List.of(
@@ -79,6 +83,16 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Command.SetOnSaleAsScheduled("e", false, 9),
             new Command.CreateEvent("s", plan, 0, false, new SaleTimes(5, 9, "tokyo")),
             new Command.CancelEvent("e"),
+            new Command.SetChannel("e", "c", new SeatSet.Interval(0, 4), "", true, null),
+            new Command.SetAccessCodes("e", List.of("k"), "c", 2),
+            new Command.CreateHold(
+                "e",
+                "x",
+                new SeatSelection.BestAvailable(1, "", true),
+                1,
+                new SeatAccess("c", "k")),
+            new Command.TransferOrder("e", "x", 4, "y", new int[0]),
+            new Command.CheckIn("e", 4, new int[0], "g"),
             new Command.SetBlocked("e", true, new SeatSet.Interval(0, 1), "n"),
             new Command.SetBlocked("e", false, new SeatSelection.Named(new int[] {0, 4}), ""),
             new Command.CreateHold("e", "x", new SeatSelection.BestAvailable(1, "", true, "w"), 1),

@@ -2,12 +2,14 @@ package io.sunlog.simulator.inventory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.Section;
+import io.sunlog.simulator.campaign.RandomPresales;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +38,7 @@ final class InventoryDifferentialTest {
   void matchesModelOnRandomSequences() throws IOException {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        runSequence(new Random(seed));
+        runSequence(new Random(seed), /* withPresales= */ false);
       } catch (RuntimeException failure) {
         throw new IllegalStateException("seed " + seed, failure);
       } catch (AssertionError failure) {
@@ -64,6 +66,58 @@ final class InventoryDifferentialTest {
             "section_exists",
             "section_not_found",
             "wrong_buyer");
+  }
+
+  @Test
+  void matchesModelWithChannelsAndTickets() throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        runSequence(new Random(seed), /* withPresales= */ true);
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+    assertThat(successfulOperations)
+        .map(Enum::name)
+        .contains(
+            "SET_CHANNEL",
+            "SET_ACCESS_CODES",
+            "LIST_CHANNELS",
+            "LIST_ACCESS_CODES",
+            "TRANSFER_ORDER",
+            "CHECK_IN");
+    assertThat(rejectionReasons)
+        .contains(
+            "already_checked_in",
+            "channel_not_found",
+            "code_exhausted",
+            "code_not_found",
+            "code_required",
+            "wrong_channel");
+  }
+
+  @Test
+  void limitsAnEventTo63Channels() throws IOException {
+    createEvent("e", 100);
+    List<String> reasons = new ArrayList<>();
+    for (int seat = 0; seat < 64; seat++) {
+      Request.Builder request = Request.newBuilder();
+      request.getSetChannelBuilder().setEventId("e").setName("c" + seat).addSeats(seat);
+      reasons.add(comparison.executeRequest(request).getReason());
+    }
+    assertThat(reasons).endsWith("", "capacity_exceeded");
+    comparison.restoreSnapshot();
+    for (int seat = 0; seat < 63; seat++) {
+      Request.Builder request = Request.newBuilder();
+      request
+          .getCreateHoldBuilder()
+          .setEventId("e")
+          .setBuyer("ann")
+          .setCount(1)
+          .setChannel("c" + seat);
+      assertThat(comparison.executeRequest(request).getHoldResult().getSeatsList())
+          .containsExactly(seat);
+    }
   }
 
   @Test
@@ -170,9 +224,11 @@ final class InventoryDifferentialTest {
     return comparison.executeRequest(request);
   }
 
-  private void runSequence(Random random) throws IOException {
+  private void runSequence(Random random, boolean withPresales) throws IOException {
     InventoryComparison sequence = new InventoryComparison();
     RequestGenerator generator = new RequestGenerator(random);
+    RandomPresales presales =
+        new RandomPresales(random::nextInt, 2 * generator.getMaxSectionSeats());
     sequence.advanceLog(random.nextBoolean() ? 0 : 1L << 40, random.nextLong(1L << 40));
     int upgradeStep = random.nextInt(4) == 0 ? STEP_COUNT / 2 : 0;
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -186,7 +242,14 @@ final class InventoryDifferentialTest {
       while (!sequence.isEnabled(request)) {
         request = generator.generateRequest();
       }
+      if (withPresales && step >= upgradeStep) {
+        request =
+            WriteIdentity.isWrite(request.getOperationCase())
+                ? presales.varyWrite(request, generator.chooseEventId())
+                : presales.varyRead(request, generator.chooseEventId());
+      }
       Response response = sequence.executeRequest(request);
+      presales.observeWrite(request.build(), response);
       generator.recordResponse(request, response);
       if (response.getOutcome() == Outcome.OUTCOME_OK) {
         successfulOperations.add(request.getOperationCase());

@@ -61,6 +61,10 @@ final class RequestGenerator {
     seatMaps = new SeatMapGenerator(random, maxSectionSeats);
   }
 
+  int getMaxSectionSeats() {
+    return maxSectionSeats;
+  }
+
   List<Reservation> getHolds() {
     return holds;
   }

@@ -56,6 +56,11 @@ class BoxOfficeConflictTest extends Scenario {
           exchange_seats ORDER seats: 12 from_blocked: true | get_seat seat: 12; get_seat seat: 10
           ADDITION | get_seat seat: 14; get_seat_range; get_seat_map; get_event; list_events
           ADDITION; create_order BUYER seats: [0, 14] | get_seat seat: 0
+          set_channel name: 'fans' count: 3 | get_seat seat: 1; list_channels; get_seat_range channel: 'public'
+          set_channel name: 'fans' count: 3; create_hold BUYER count: 1 adjacent: false | get_seat seat: 3
+          set_channel name: 'fans'; set_access_codes codes: 'c' channel: 'fans' | list_access_codes
+          transfer_order ORDER to_buyer: 'bob' | get_seat seat: 10; get_order ORDER_ID; list_orders buyer: 'bob'
+          check_in ORDER_ID | get_order ORDER_ID; list_orders BUYER
           cancel_event | get_event; list_events
           """)
   void readWaitsForWritesThatChangeItsAnswer(String writes, String reads) throws IOException {

@@ -89,6 +89,13 @@ final class SalesExport {
         addLines(entry, "exchange", -1, orderId, payment, exchange.getFreedSeatsList());
         addLines(entry, "exchange", 1, orderId, payment, exchange.getSoldSeatsList());
       }
+      case TRANSFER_ORDER -> {
+        var transfer = result.getTransferResult();
+        String payment = transfer.getPaymentReference();
+        addLines(
+            entry, "transfer", -1, transfer.getFromOrderId(), payment, transfer.getSeatsList());
+        addLines(entry, "transfer", 1, transfer.getOrderId(), payment, transfer.getSeatsList());
+      }
       default -> {}
     }
   }
