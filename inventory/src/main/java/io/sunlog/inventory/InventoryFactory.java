@@ -1,13 +1,15 @@
 package io.sunlog.inventory;
 
+import io.sunlog.statemachine.FeedKeySource;
 import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StoredBytes;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.util.List;
 
 /** Creates and restores {@link Inventory} state machines. */
-public final class InventoryFactory implements PagedStateMachineFactory {
+public final class InventoryFactory implements PagedStateMachineFactory, FeedKeySource {
   @Override
   public StateMachine createEmpty() {
     return new Inventory();
@@ -26,6 +28,11 @@ public final class InventoryFactory implements PagedStateMachineFactory {
   @Override
   public void verifySnapshot(DataInputStream input) throws IOException {
     InventoryReader.verifySnapshot(input);
+  }
+
+  @Override
+  public List<String> listFeedKeys(byte[] command) {
+    return CommandCodec.listEventIds(command);
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.sunlog.node.loop.FeedAccess;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.loop.ProtocolLoop;
 import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.node.storage.FeedMatches;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.FeedReadResult.Missing;
 import io.sunlog.node.storage.FeedSizeLimit;
@@ -33,6 +34,7 @@ import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageOptions;
 import io.sunlog.node.transport.TransportOptions;
+import io.sunlog.statemachine.FeedKeySource;
 import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.File;
@@ -155,6 +157,9 @@ final class RunningNode implements SunlogNode {
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
             guard.wrapReader(loader));
     storage.setFeedSizeLimit(feedSizeLimit);
+    if (factory instanceof FeedKeySource keySource) {
+      storage.setFeedKeySource(keySource);
+    }
     BackgroundLogger logger = new BackgroundLogger(configuration.getReplicaId());
     RunningNode node;
     try {
@@ -260,14 +265,28 @@ final class RunningNode implements SunlogNode {
     return new FeedPage(page.firstIndex(), page.lastIndex(), page.records());
   }
 
+  @Override
+  public FeedMatches findFeedRecords(String key, long fromIndex, int maxRecordCount, int maxBytes)
+      throws IOException {
+    return readStorage(() -> storage.findFeedRecords(key, fromIndex, maxRecordCount, maxBytes));
+  }
+
   private FeedReadResult readLocalFeed(long fromIndex, int maxRecordCount, int maxBytes)
       throws IOException {
+    return readStorage(() -> storage.readFeed(fromIndex, maxRecordCount, maxBytes));
+  }
+
+  private interface StorageRead<T> {
+    T readResult() throws IOException;
+  }
+
+  private <T> T readStorage(StorageRead<T> read) throws IOException {
     storageLock.readLock().lock();
     try {
       if (storageClosed) {
         throw new IOException("cannot read the change feed: the replica has stopped");
       }
-      return storage.readFeed(fromIndex, maxRecordCount, maxBytes);
+      return read.readResult();
     } finally {
       storageLock.readLock().unlock();
     }

@@ -9,6 +9,7 @@ import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.node.metrics.NodeCounters;
 import io.sunlog.node.storage.BootstrapPermit;
+import io.sunlog.node.storage.FeedMatches;
 import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.statemachine.StateMachineFactory;
@@ -142,6 +143,14 @@ public interface SunlogNode extends AutoCloseable {
    * @throws FeedUnavailableException if no peer that may store those records answers
    */
   FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) throws IOException;
+
+  /**
+   * Like {@link #readFeed}, for the commands that have {@code key}, if the state machine's factory
+   * is a {@link io.sunlog.statemachine.FeedKeySource}. It reads only this replica's disk, and at
+   * most one segment. Where its result does not advance, continue with {@link #readFeed}.
+   */
+  FeedMatches findFeedRecords(String key, long fromIndex, int maxRecordCount, int maxBytes)
+      throws IOException;
 
   /**
    * Calls {@code listener} with the last readable index whenever the change feed has grown. The

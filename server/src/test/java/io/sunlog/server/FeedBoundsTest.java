@@ -21,9 +21,11 @@ import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
 import io.sunlog.node.FeedPage;
+import io.sunlog.node.storage.FeedMatches;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,6 +94,37 @@ class FeedBoundsTest {
     assertThat(readBytes.get()).isLessThan(32L << 20);
     assertThat(page.getLogPage().getNextIndex()).isEqualTo(1 + readBytes.get() / RECORD_BYTES);
     assertThat(page.getIndex()).isEqualTo(LAST_INDEX);
+  }
+
+  /** The replica has the indexes 4001 to 4016 only through a peer, and a match at each 1000. */
+  @Test
+  void filteredPageReadsByKeyExceptInAGap() throws Exception {
+    Payload opening =
+        new Payload.ScheduledCommand(
+            CommandCodec.encodeCommand(new Command.SetOnSaleAsScheduled("gala", true, 1)));
+    byte[] result = ResultCodec.encodeResult(new Result.Done());
+    fixture.node.feedMatches =
+        fromIndex -> {
+          long index = Math.ceilDiv(fromIndex, 1000) * 1000;
+          AppliedEntry match =
+              new AppliedEntry(
+                  LogEntry.create(index, 1, 0, opening), AppliedEntry.Disposition.EXECUTED, result);
+          return fromIndex == 4001
+              ? new FeedMatches(List.of(), fromIndex)
+              : new FeedMatches(List.of(match), index + 1);
+        };
+    var stub = SunlogGrpc.newBlockingStub(fixture.connectGrpc(null));
+
+    List<Long> indexes = new ArrayList<>();
+    for (long from = 1; from <= LAST_INDEX; ) {
+      var page = stub.readLog(FILTERED_ENTRIES.toBuilder().setFrom(from).setLimit(3).build());
+      assertThat(page.getLogPage().getEntriesCount()).isLessThanOrEqualTo(3);
+      page.getLogPage().getEntriesList().forEach(entry -> indexes.add(entry.getIndex()));
+      from = page.getLogPage().getNextIndex();
+    }
+
+    assertThat(indexes).containsExactly(1000L, 2000L, 3000L, 4000L, 5000L, 6000L, 7000L, 8000L);
+    assertThat(readBytes).hasValue((long) BATCH_RECORD_COUNT * RECORD_BYTES);
   }
 
   @Test

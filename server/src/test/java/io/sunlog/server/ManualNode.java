@@ -21,6 +21,7 @@ import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.EventLoopMigrator;
 import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.metrics.NodeCounters;
+import io.sunlog.node.storage.FeedMatches;
 import io.sunlog.node.storage.FeedUsage;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ final class ManualNode implements SunlogNode {
   final CompletableFuture<Backup> backup = new CompletableFuture<>();
   volatile long lastFeedIndex = 10;
   volatile LongFunction<FeedPage> feedPages = _ -> new FeedPage(11, 10, List.of());
+  volatile LongFunction<FeedMatches> feedMatches = index -> new FeedMatches(List.of(), index);
 
   @Override
   public void submit(Request request, Consumer<Outcome> callback) {
@@ -157,6 +159,11 @@ final class ManualNode implements SunlogNode {
   @Override
   public FeedPage readFeed(long fromIndex, int maxRecordCount, int maxBytes) {
     return feedPages.apply(fromIndex);
+  }
+
+  @Override
+  public FeedMatches findFeedRecords(String key, long fromIndex, int maxRecordCount, int maxBytes) {
+    return feedMatches.apply(fromIndex);
   }
 
   @Override

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs storage: one thread for each {@link DiskRequest.Queue}, which executes whatever has queued
- * as one batch, one for the commit position, and one for maintenance. The protocol bounds the
- * outstanding requests. The threads are never interrupted, because an interrupt closes the file in
- * use.
+ * as one batch, and one each for the commit position, maintenance and compression. The protocol
+ * bounds the outstanding requests. The threads are never interrupted, because an interrupt closes
+ * the file in use.
  */
 public final class DiskWorkers {
   private static final long MAINTENANCE_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -34,6 +34,11 @@ public final class DiskWorkers {
 
   /** No write or read waits for the change feed, so it is written in few, large batches. */
   private static final long FEED_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** All replicas compress a segment at the same time, so each takes only a part of a core. */
+  private static final long BLOCK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final long COMPRESSION_POLL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Bounds the rate at which the protocol thread wakes the writer of the commit position. */
   private static final long COMMIT_POSITION_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
@@ -72,6 +77,7 @@ public final class DiskWorkers {
     }
     commitThread = addThread("commit", this::writeCommitPosition);
     addThread("maintenance", this::runMaintenance);
+    addThread("compression", this::compressFeed);
   }
 
   public void start() {
@@ -183,6 +189,17 @@ public final class DiskWorkers {
       LockSupport.park(this);
     }
     idle.set(false);
+  }
+
+  private void compressFeed() throws IOException {
+    boolean found = storage.compressFeedSegment(() -> parkUnlessStopping(BLOCK_INTERVAL_NANOS));
+    parkUnlessStopping(found ? BLOCK_INTERVAL_NANOS : COMPRESSION_POLL_NANOS);
+  }
+
+  private void parkUnlessStopping(long nanos) {
+    if (!stopping) {
+      LockSupport.parkNanos(this, nanos);
+    }
   }
 
   private void runMaintenance() throws IOException {

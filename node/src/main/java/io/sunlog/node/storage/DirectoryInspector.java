@@ -497,6 +497,10 @@ public final class DirectoryInspector implements Closeable {
           segment.clearOffsets();
           addFeedRange(segment, firstIndex, nextIndex - 1);
         }
+        CompressedFeedFile compressed = file.getCompressed();
+        if (compressed != null && !compressed.isMetadataIntact()) {
+          damage.add(fileSystem.getPath(name) + " has a corrupt header, table or key index");
+        }
         boolean fetchedAgain = nextIndex > firstIndex && firstIndexes.contains(nextIndex);
         if (validBytes < file.getSize() && nextIndex <= snapshotIndex && !fetchedAgain) {
           damage.add(fileSystem.getPath(name) + " is corrupt at offset " + validBytes);

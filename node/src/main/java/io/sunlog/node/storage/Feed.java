@@ -9,6 +9,7 @@ import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.statemachine.FeedKeySource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -43,6 +44,7 @@ final class Feed implements Closeable {
   private final FileSystem fileSystem;
   private final StorageOptions options;
   private final DetachedFeed detached;
+  private final FeedCompressor compressor;
   private final long segmentBytes;
   private final long retentionMillis;
   private final NavigableMap<Long, FeedSegment> segments = new TreeMap<>();
@@ -77,6 +79,8 @@ final class Feed implements Closeable {
   private volatile boolean reserveFree = true;
   private volatile FeedUsage usage;
   private volatile long lastIndex;
+  private volatile long snapshotIndex;
+  private volatile @Nullable FeedKeySource keySource;
   private volatile FeedCoverage coverage = FeedCoverage.EMPTY;
 
   // These fields are guarded by repairLock.
@@ -100,6 +104,8 @@ final class Feed implements Closeable {
     this.fileSystem = fileSystem;
     this.options = options;
     this.detached = detached;
+    this.compressor = new FeedCompressor(fileSystem);
+    this.snapshotIndex = lastIndex;
     this.segmentBytes =
         Math.min(
             options.feedSegmentBytes(), options.feedRetentionBytes() / MIN_RETAINED_SEGMENT_COUNT);
@@ -111,7 +117,7 @@ final class Feed implements Closeable {
     recovered.forEach(this::addSegment);
     publishCoverage();
     this.usage = createUsage(computeSizeBytes());
-    if (!recovered.isEmpty()) {
+    if (!recovered.isEmpty() && recovered.getLast().compressedBytes == 0) {
       activeSegment = recovered.getLast();
       activeFile = fileSystem.openFile(activeSegment.name);
     }
@@ -239,13 +245,95 @@ final class Feed implements Closeable {
     if (!isInGap(segment)) {
       return false;
     }
-    synchronized (fileNameLock) {
-      file.publishAs(segment.name);
-      segment.syncedBytes = segment.sizeBytes;
-      addSegment(segment);
+    // Uncompressed, the fetched segments would reach the size limit before they match the peer's.
+    try (TemporaryFile copy = compressor.compressFile(file.getName(), segment, () -> {})) {
+      synchronized (fileNameLock) {
+        (copy == null ? file : copy).publishAs(segment.name);
+        segment.setCompressedBytes(copy == null ? 0 : copy.getSize());
+        segment.syncedBytes = segment.sizeBytes;
+        addSegment(segment);
+      }
+      if (copy != null) {
+        fileSystem.deleteFile(file.getName());
+      }
     }
     applyRetention();
     return true;
+  }
+
+  /**
+   * Compresses the newest segment that needs it, and returns whether there was one. One thread
+   * calls it. It runs {@code blockListener} after each block.
+   */
+  boolean compressSegment(Runnable blockListener) throws IOException {
+    FeedSegment segment = findUncheckedSegment();
+    if (segment == null) {
+      return false;
+    }
+    segment.compressionChecked = true;
+    long sizeBytes = segment.sizeBytes;
+    try (TemporaryFile copy = compressor.compressFile(segment.name, segment, blockListener)) {
+      if (copy != null) {
+        replaceFile(segment, sizeBytes, copy);
+      }
+    } catch (NoSuchFileException _) {
+      discardSegmentIfMissing(segment);
+    }
+    return true;
+  }
+
+  /**
+   * A start cuts the feed at the snapshot, and would have to copy a compressed segment for that.
+   */
+  private synchronized @Nullable FeedSegment findUncheckedSegment() {
+    return segments.reversed().values().stream()
+        .filter(segment -> !segment.compressionChecked && segment.lastIndex <= snapshotIndex)
+        .filter(segment -> segment.compressedBytes > 0 || !segment.equals(getLastSegment()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private synchronized FeedSegment getLastSegment() {
+    return requireNonNull(segments.lastEntry()).getValue();
+  }
+
+  /** Publishes {@code copy}, unless a repair or the retention has changed {@code segment}. */
+  private void replaceFile(FeedSegment segment, long sizeBytes, TemporaryFile copy)
+      throws IOException {
+    copy.syncFile();
+    synchronized (fileNameLock) {
+      if (isRetained(segment) && segment.sizeBytes == sizeBytes) {
+        copy.publishAs(segment.name);
+        segment.setCompressedBytes(copy.getSize());
+      } else {
+        fileSystem.deleteFile(copy.getName());
+      }
+    }
+  }
+
+  void setSnapshotIndex(long index) {
+    snapshotIndex = index;
+  }
+
+  void setKeySource(FeedKeySource source) {
+    keySource = source;
+    compressor.setKeySource(source);
+  }
+
+  /** Searches the segment that stores {@code fromIndex}. Without a key source it skips nothing. */
+  FeedMatches findRecords(String key, long fromIndex, int maxCount, int maxBytes)
+      throws IOException {
+    FeedSegment segment = lookUpIndex(fromIndex).segment();
+    FeedKeySource source = keySource;
+    if (segment != null && source != null) {
+      try (FeedFile file = new FeedFile(fileSystem, segment.name)) {
+        return new FeedKeyScanner(source, key, fromIndex, maxCount, maxBytes)
+            .scanSegment(segment, file);
+      } catch (NoSuchFileException _) {
+        discardSegmentIfMissing(segment);
+      }
+    }
+    return new FeedMatches(List.of(), fromIndex);
   }
 
   private synchronized boolean isInGap(FeedSegment segment) {
@@ -335,6 +423,7 @@ final class Feed implements Closeable {
                       detachedName,
                       readFailed);
           segment.sizeBytes = split.prefix().sizeBytes();
+          segment.setCompressedBytes(0);
           // A request to attach the new gap must find the detached segment.
           synchronized (detached) {
             recordSplit(segment, split.prefix().nextIndex(), split.suffix());
@@ -435,7 +524,7 @@ final class Feed implements Closeable {
   }
 
   synchronized long computeSizeBytes() {
-    return segments.values().stream().mapToLong(segment -> segment.sizeBytes).sum();
+    return segments.values().stream().mapToLong(FeedSegment::getFileBytes).sum();
   }
 
   /** Returns the usage as of the last {@link #applyRetention}. */
@@ -494,10 +583,10 @@ final class Feed implements Closeable {
       if (oldest.lastIndex >= retentionIndex
           && (oldest.lastIndex >= Math.min(expiryIndex, pinIndex)
               || !exceedsSizeLimit(totalBytes - slackBytes, oldest)
-              || (reserveFree && isDemanded(oldest, totalBytes - oldest.sizeBytes)))) {
+              || (reserveFree && isDemanded(oldest, totalBytes - oldest.getFileBytes())))) {
         break;
       }
-      totalBytes -= oldest.sizeBytes;
+      totalBytes -= oldest.getFileBytes();
       removeRecords(oldest, oldest.header.firstIndex());
     }
     usage = createUsage(totalBytes);
@@ -510,7 +599,7 @@ final class Feed implements Closeable {
 
   private synchronized void advanceExpiryIndex() {
     List<FeedSegment> kept = listUnexpiredSegments();
-    long keptBytes = kept.stream().mapToLong(segment -> segment.sizeBytes).sum();
+    long keptBytes = kept.stream().mapToLong(FeedSegment::getFileBytes).sum();
     for (int slot = 0; slot < kept.size(); slot++) {
       FeedSegment segment = kept.get(slot);
       // This also expires a gap before the segment.
@@ -522,7 +611,7 @@ final class Feed implements Closeable {
               && !haveEarlierRecordsExpired(kept.get(slot + 1)))) {
         break;
       }
-      keptBytes -= segment.sizeBytes;
+      keptBytes -= segment.getFileBytes();
       expiryIndex = segment.lastIndex + 1;
     }
   }
@@ -574,7 +663,8 @@ final class Feed implements Closeable {
    * until the later segments fill three quarters of the limit.
    */
   private boolean exceedsSizeLimit(long totalBytes, FeedSegment oldest) {
-    return totalBytes > sizeLimitBytes && totalBytes - oldest.sizeBytes >= sizeLimitBytes / 4 * 3;
+    return totalBytes > sizeLimitBytes
+        && totalBytes - oldest.getFileBytes() >= sizeLimitBytes / 4 * 3;
   }
 
   private synchronized void discardRecords(FeedSegment segment, long fromIndex) {

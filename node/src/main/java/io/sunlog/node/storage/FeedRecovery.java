@@ -168,6 +168,7 @@ final class FeedRecovery {
     FeedSegment successor = segments.isEmpty() ? null : segments.getLast();
     long maxIndex = successor == null ? snapshotIndex : successor.header.firstIndex() - 1;
     if (segment != null) {
+      segment.setCompressedBytes(file.getCompressedBytes());
       long declaredIndex = findDeclaredLastIndex(segment, successor);
       if (declaredIndex >= firstIndex && declaredIndex <= maxIndex) {
         segment.lastIndex = declaredIndex;
@@ -214,6 +215,9 @@ final class FeedRecovery {
     if (segment != null && split.prefix().nextIndex() > firstIndex) {
       segment.lastIndex = split.prefix().nextIndex() - 1;
       segment.sizeBytes = split.prefix().sizeBytes();
+      if (split.detached()) {
+        segment.setCompressedBytes(0);
+      }
       segments.add(segment);
     }
   }

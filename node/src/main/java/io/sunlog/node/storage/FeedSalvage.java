@@ -126,7 +126,7 @@ final class FeedSalvage {
    *
    * @param header the file's header, or null if that is corrupt
    * @param detachedName the name under which the whole file is kept if a read of it or of a copy
-   *     has failed, or if it has intact records between two corruptions
+   *     has failed, if it has intact records between two corruptions, or if it is compressed
    * @param alwaysDetach whether to keep the whole file in any case
    */
   Split splitFile(
@@ -149,7 +149,9 @@ final class FeedSalvage {
         lastRun == null
             ? null
             : copyRecords(lastRun, suffixIndexes.ranges().getFirst(), 0, createdMillis)) {
-      boolean detached = alwaysDetach || hasInnerRecords || copyFailed || file.hasReadFailed();
+      boolean needsCopy = file.getCompressed() != null && prefix.sizeBytes() < file.getSize();
+      boolean detached =
+          alwaysDetach || hasInnerRecords || copyFailed || file.hasReadFailed() || needsCopy;
       Prefix remaining = detached ? replaceByPrefix(header, prefix, detachedName) : prefix;
       if (suffix != null) {
         suffix.file().publishAs(suffix.segment().name);

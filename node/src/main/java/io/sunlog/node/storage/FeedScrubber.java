@@ -4,6 +4,7 @@ import io.sunlog.core.model.log.IndexSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the whole change feed after a start and then daily, so that a corrupt or deleted segment
@@ -17,6 +18,7 @@ final class FeedScrubber {
   private final InstantSource clock;
   private IndexSet unverified;
   private long passStartMillis;
+  private @Nullable FeedSegment lastSegment;
 
   FeedScrubber(Feed feed, InstantSource clock) {
     this.feed = feed;
@@ -29,11 +31,18 @@ final class FeedScrubber {
     unverified = unverified.intersectWith(feed.getCoverage().stored());
     if (!unverified.isEmpty()) {
       long fromIndex = unverified.ranges().getFirst().first();
+      FeedSegment segment = feed.findSegment(fromIndex);
+      if (segment != null && !segment.equals(lastSegment)) {
+        // No read of records finds damage to the key index, or to one of two copies.
+        segment.compressionChecked = false;
+        lastSegment = segment;
+      }
       int count = feed.readRecords(fromIndex, Integer.MAX_VALUE, STEP_BYTES).records().size();
       unverified = unverified.withoutIndexes(IndexSet.ofRange(fromIndex, fromIndex + count - 1));
     } else if (Math.abs(clock.millis() - passStartMillis) >= PASS_INTERVAL_MILLIS) {
       unverified = feed.getCoverage().stored();
       passStartMillis = clock.millis();
+      lastSegment = null;
     }
   }
 }

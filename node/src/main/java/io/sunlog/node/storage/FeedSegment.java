@@ -21,9 +21,9 @@ final class FeedSegment {
   private static final int INDEX_INTERVAL_BYTES = 16 << 10;
 
   /** Set in the index count with which a body starts. Version 1 has one disposition byte there. */
-  private static final int COUNT_FLAG = 0x8000;
+  static final int COUNT_FLAG = 0x8000;
 
-  private static final int ENTRY_OFFSET = Short.BYTES + Integer.BYTES;
+  static final int ENTRY_OFFSET = Short.BYTES + Integer.BYTES;
   private static final int VERSION_1_ENTRY_OFFSET = 1 + Integer.BYTES;
 
   /** The bytes of a record up to and including its first index. */
@@ -47,6 +47,8 @@ final class FeedSegment {
       long previousSizeBytes,
       long fetchedLastIndex,
       long fetchedBytes) {
+    static final int MAX_BYTES = FileKind.HEADER_BYTES + 6 * Long.BYTES;
+
     int getSizeBytes() {
       return FileKind.HEADER_BYTES + getFieldCount() * Long.BYTES;
     }
@@ -94,6 +96,12 @@ final class FeedSegment {
   volatile long sizeBytes;
 
   volatile long syncedBytes;
+
+  /** The size of the file if it is compressed, or 0. All other sizes are those of its content. */
+  volatile long compressedBytes;
+
+  /** Whether {@link Feed#compressSegment} has nothing to do until the file changes or decays. */
+  volatile boolean compressionChecked;
 
   /** The last readable index. It decreases when a record turns out to be corrupt. */
   volatile long lastIndex;
@@ -200,9 +208,31 @@ final class FeedSegment {
   }
 
   /** Returns a cursor at or shortly before the record {@code index}. */
-  Cursor openCursor(FileSystem.File file, long index) {
+  Cursor openCursor(FeedFile file, long index) throws IOException {
+    return openCursor(file, index, sizeBytes);
+  }
+
+  /** As {@link #openCursor(FeedFile, long)}, for the records before {@code endOffset}. */
+  Cursor openCursor(FeedFile file, long index, long endOffset) throws IOException {
     Map.Entry<Long, Long> start = requireNonNull(offsets.floorEntry(index));
-    return new Cursor(new RecordReader(file, start.getValue(), sizeBytes), start.getKey());
+    CompressedFeedFile compressed = start.getKey() == index ? null : file.getCompressed();
+    CompressedFeedFile.Block block = compressed == null ? null : compressed.findBlock(index);
+    if (block != null && block.firstIndex() > start.getKey() && block.contentOffset() < sizeBytes) {
+      start = Map.entry(block.firstIndex(), (long) block.contentOffset());
+    }
+    return new Cursor(
+        new RecordReader(file, start.getValue(), Math.min(endOffset, sizeBytes)), start.getKey());
+  }
+
+  long getFileBytes() {
+    long bytes = compressedBytes;
+    return bytes == 0 ? sizeBytes : bytes;
+  }
+
+  /** Records the format of the file: {@code bytes} is the new {@link #compressedBytes}. */
+  void setCompressedBytes(long bytes) {
+    compressedBytes = bytes;
+    compressionChecked = bytes > 0;
   }
 
   /** Frees the sparse index, which the next reader rebuilds. */
@@ -329,6 +359,27 @@ final class FeedSegment {
       } catch (IllegalArgumentException _) {
         blocked = true;
         return List.of();
+      }
+    }
+
+    /** Returns the next record's stored bytes, which stay valid through the read that passes it. */
+    @Nullable ByteBuffer peekRecord() throws IOException {
+      return loadRecord() == null ? null : reader.getLastRecord();
+    }
+
+    /** Reads the next record, or returns null if it is invalid. Its results are not verified. */
+    @Nullable FeedRecord readRecord() throws IOException {
+      ByteBuffer body = loadRecord();
+      if (body == null) {
+        return null;
+      }
+      try {
+        FeedRecord record = decodeRecord(body, nextIndexCount);
+        passRecord();
+        return record;
+      } catch (IllegalArgumentException _) {
+        blocked = true;
+        return null;
       }
     }
 

@@ -120,7 +120,7 @@ enum FileKind {
 
   /** Returns the fields in a kind's only file, or null if it is missing, unreadable or corrupt. */
   @Nullable ByteBuffer readOptionalHeader(FileSystem fileSystem) throws IOException {
-    try (FeedFile file = new FeedFile(fileSystem, prefix)) {
+    try (LenientFile file = new LenientFile(fileSystem, prefix)) {
       return readHeader(file, fileSystem.getPath(prefix));
     } catch (NoSuchFileException _) {
       return null;
@@ -135,15 +135,23 @@ enum FileKind {
 
   /** Returns the header of {@code file}, or null if it is corrupt. */
   @Nullable Header readVersionedHeader(FileSystem.File file, String path) throws IOException {
-    int length = (int) Math.min(file.getSize(), MAX_HEADER_BYTES);
-    ByteBuffer body = Records.readRecord(Records.readRange(file, 0, length));
-    if (body == null || body.remaining() < 2 * Integer.BYTES || body.getInt() != magic) {
+    int maxBytes = this == FEED ? FeedSegment.Header.MAX_BYTES : MAX_HEADER_BYTES;
+    Header header =
+        parseHeader(Records.readRange(file, 0, (int) Math.min(file.getSize(), maxBytes)));
+    if (header == null) {
       return null;
     }
-    int version = body.getInt();
-    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
-      throw new VersionException(path, version);
+    if (header.version() < MIN_FORMAT_VERSION || header.version() > FORMAT_VERSION) {
+      throw new VersionException(path, header.version());
     }
-    return body.remaining() >= longFieldCount * Long.BYTES ? new Header(version, body) : null;
+    return header.fields().remaining() >= longFieldCount * Long.BYTES ? header : null;
+  }
+
+  /** Returns the header of any version and size that starts {@code bytes}, or null. */
+  @Nullable Header parseHeader(ByteBuffer bytes) {
+    ByteBuffer body = Records.readRecord(bytes);
+    return body == null || body.remaining() < 2 * Integer.BYTES || body.getInt() != magic
+        ? null
+        : new Header(body.getInt(), body);
   }
 }

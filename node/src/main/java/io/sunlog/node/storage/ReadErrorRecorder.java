@@ -23,7 +23,7 @@ final class ReadErrorRecorder extends ForwardingFileSystem {
   public File openFile(String name) throws IOException {
     File file = super.openFile(name);
     return recording || errorOffsets.containsKey(name)
-        ? new FeedFile(file, offset -> errorOffsets.merge(name, offset, Math::min))
+        ? new LenientFile(file, offset -> errorOffsets.merge(name, offset, Math::min))
         : file;
   }
 

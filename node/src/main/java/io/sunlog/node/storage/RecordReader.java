@@ -12,6 +12,7 @@ final class RecordReader {
   private final long endOffset;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferOffset;
+  private int recordStart;
 
   RecordReader(FileSystem.File file, long startOffset, long endOffset) {
     this.file = file;
@@ -38,7 +39,16 @@ final class RecordReader {
       return null;
     }
     long recordBytes = (long) Records.HEADER_BYTES + buffer.getInt(buffer.position());
-    return fillBuffer(recordBytes) ? Records.readRecord(buffer) : null;
+    if (!fillBuffer(recordBytes)) {
+      return null;
+    }
+    recordStart = buffer.position();
+    return Records.readRecord(buffer);
+  }
+
+  /** Returns the header and the body of the record that {@link #readRecord} has just returned. */
+  ByteBuffer getLastRecord() {
+    return buffer.slice(recordStart, buffer.position() - recordStart);
   }
 
   private boolean fillBuffer(long requiredBytes) throws IOException {

@@ -15,10 +15,12 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.statemachine.FeedKeySource;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +162,16 @@ public final class Storage implements Closeable {
   }
 
   /**
+   * Compresses one finished segment of the change feed, and returns whether another call may have
+   * work. One further thread may call it, which can pause in {@code blockListener}.
+   */
+  public boolean compressFeedSegment(Runnable blockListener) throws IOException {
+    AtomicBoolean found = new AtomicBoolean();
+    runGuarded(() -> found.set(feed.compressSegment(blockListener)));
+    return found.get();
+  }
+
+  /**
    * Sets the next start's {@link RecoveredState#commitPosition}. That survives a kill at once, and
    * a power loss after the next {@link #runMaintenance}. One further thread may call it.
    */
@@ -186,6 +198,20 @@ public final class Storage implements Closeable {
    */
   public FeedReadResult readFeed(long fromIndex, int maxCount, int maxBytes) throws IOException {
     return feed.readRecords(fromIndex, maxCount, maxBytes, /* interruptible= */ true);
+  }
+
+  /**
+   * Reads up to {@code maxCount} records and about {@code maxBytes} that have {@code key}, from one
+   * segment. Any thread may call it.
+   */
+  public FeedMatches findFeedRecords(String key, long fromIndex, int maxCount, int maxBytes)
+      throws IOException {
+    return feed.findRecords(key, fromIndex, maxCount, maxBytes);
+  }
+
+  /** Sets the keys for {@link #findFeedRecords}. Call it before any request. */
+  public void setFeedKeySource(FeedKeySource source) {
+    feed.setKeySource(source);
   }
 
   /** Returns the indexes in the change feed, without blocking. Any thread may call it. */
@@ -356,7 +382,9 @@ public final class Storage implements Closeable {
 
   private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {
     syncFeed();
-    return snapshots.saveSnapshot(request.position(), request.content());
+    DiskEvent saved = snapshots.saveSnapshot(request.position(), request.content());
+    feed.setSnapshotIndex(request.position().index());
+    return saved;
   }
 
   /** A start does not compute the records before a snapshot again, so they must be durable. */

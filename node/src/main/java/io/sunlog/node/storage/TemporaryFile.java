@@ -64,6 +64,10 @@ final class TemporaryFile implements Closeable {
     sizeBytes = Math.min(sizeBytes, newSizeBytes);
   }
 
+  void syncFile() throws IOException {
+    file.sync();
+  }
+
   void publishAs(String finalName) throws IOException {
     syncAndRenameFile(finalName);
     fileSystem.syncDirectory();

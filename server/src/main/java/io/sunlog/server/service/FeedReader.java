@@ -14,6 +14,7 @@ import io.sunlog.node.FeedPage;
 import io.sunlog.node.FeedUnavailableException;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.storage.FeedMatches;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
@@ -178,7 +179,7 @@ final class FeedReader implements AutoCloseable {
   private Response.Builder fillPage(
       ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
-    boolean filtered = !request.getEvent().isEmpty();
+    String key = request.getEvent();
     long from = Math.max(1, request.getFrom());
     Response.Builder siblingError = rejectSiblingIndex(request, response);
     if (siblingError != null) {
@@ -192,46 +193,51 @@ final class FeedReader implements AutoCloseable {
     PageBuilder page = new PageBuilder(request, from, entries, targetBytes);
     long scanStartNanos = System.nanoTime();
     long scannedBytes = 0;
+    int scannedCount = 0;
     int maxReadCount = SMALL_READ_COUNT;
-    FeedPage batch;
+    long lastIndex;
+    long readIndex;
     do {
-      long startNanos = System.nanoTime();
-      batch =
-          node.readFeed(
-              page.getNextIndex(),
-              filtered
-                  ? maxReadCount
-                  : Math.min(maxReadCount, request.getLimit() - page.getEntryCount()),
-              READ_BYTES);
-      maxReadCount =
-          System.nanoTime() - startNanos > SLOW_READ_NANOS
-              ? FeedTranslator.MAX_LIMIT
-              : SMALL_READ_COUNT;
-      if (page.getNextIndex() < batch.firstIndex()) {
-        if (page.getNextIndex() > from) {
-          // The next read reports the gap.
-          break;
+      readIndex = page.getNextIndex();
+      int maxCount = Math.min(maxReadCount, request.getLimit() - page.getEntryCount());
+      FeedMatches found =
+          key.isEmpty() ? null : node.findFeedRecords(key, readIndex, maxCount, READ_BYTES);
+      if (found != null && found.nextIndex() > readIndex) {
+        lastIndex = Math.max(node.getLastFeedIndex(), found.nextIndex() - 1);
+      } else {
+        long startNanos = System.nanoTime();
+        FeedPage batch =
+            node.readFeed(readIndex, key.isEmpty() ? maxCount : maxReadCount, READ_BYTES);
+        maxReadCount =
+            System.nanoTime() - startNanos > SLOW_READ_NANOS
+                ? FeedTranslator.MAX_LIMIT
+                : SMALL_READ_COUNT;
+        if (readIndex < batch.firstIndex()) {
+          if (readIndex > from) {
+            // The next read reports the gap.
+            break;
+          }
+          return reportGap(request, batch.firstIndex(), response);
         }
-        AppliedEntry recovery = findRecoveryEntry(batch.firstIndex());
-        if (recovery != null && from > recovery.entry().getPreviousIndex()) {
-          return crossRecovery(request, recovery, response);
-        }
-        return createCompactedResponse(request, batch.firstIndex());
+        found = new FeedMatches(batch.records(), readIndex + batch.records().size());
+        lastIndex = batch.lastIndex();
       }
-      response.setIndex(Math.max(response.getIndex(), batch.lastIndex()));
+      response.setIndex(Math.max(response.getIndex(), lastIndex));
       encodingPermits.acquireUninterruptibly();
       try {
-        page.addRecords(batch.records());
+        page.addRecords(found.records());
       } finally {
         encodingPermits.release();
       }
-      for (AppliedEntry record : batch.records()) {
+      page.skipUnlessFull(found.nextIndex());
+      scannedCount += found.records().size();
+      for (AppliedEntry record : found.records()) {
         scannedBytes += record.entry().getEncoded().length + record.result().length;
       }
     } while (!page.isFull()
-        && !batch.records().isEmpty()
-        && page.getNextIndex() <= batch.lastIndex()
-        && page.getNextIndex() - from < MAX_SCANNED_RECORDS
+        && page.getNextIndex() > readIndex
+        && page.getNextIndex() <= lastIndex
+        && scannedCount < MAX_SCANNED_RECORDS
         // A waiting reader is delayed by one batch of each other reader, not by its whole scan.
         && !scanPermits.hasQueuedThreads()
         && scannedBytes < MAX_SCANNED_BYTES
@@ -239,6 +245,15 @@ final class FeedReader implements AutoCloseable {
     return charge.trySetBytes(page.getSizeBytes())
         ? page.addPageTo(response)
         : Responses.createUnknown(Responses.OVERLOADED, CAPACITY_REFUSAL);
+  }
+
+  /** Answers a read from an index that is not kept. {@code nextIndex} is the next that is. */
+  private Response.Builder reportGap(
+      ReadLogRequest request, long nextIndex, Response.Builder response) throws IOException {
+    AppliedEntry recovery = findRecoveryEntry(nextIndex);
+    return recovery != null && Math.max(1, request.getFrom()) > recovery.entry().getPreviousIndex()
+        ? crossRecovery(request, recovery, response)
+        : createCompactedResponse(request, nextIndex);
   }
 
   private Response.Builder createCompactedResponse(ReadLogRequest request, long nextIndex) {

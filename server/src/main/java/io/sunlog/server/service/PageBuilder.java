@@ -58,10 +58,18 @@ final class PageBuilder {
     return versionRequired || entryCount == request.getLimit() || byteCount >= targetBytes;
   }
 
+  /** Continues at {@code index}, unless the page may have refused an entry before that. */
+  void skipUnlessFull(long index) {
+    if (!isFull()) {
+      nextIndex = index;
+    }
+  }
+
   /** Adds those of {@code records} that the request selects, until the page is full. */
   void addRecords(List<AppliedEntry> records) throws IOException {
     for (int offset = 0; offset < records.size() && !isFull(); offset++) {
       AppliedEntry record = records.get(offset);
+      nextIndex = record.entry().getIndex();
       ByteString entry = selectEntry(record);
       if (versionRequired) {
         return;

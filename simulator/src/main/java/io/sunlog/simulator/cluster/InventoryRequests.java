@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Section;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Shorthands for common inventory requests. {@link ClientSession} adds a write's identity. */
 public final class InventoryRequests {
@@ -41,8 +42,19 @@ public final class InventoryRequests {
   }
 
   public static Request appendRecord(int sizeBytes) {
+    return appendRecord(new byte[sizeBytes]);
+  }
+
+  /** Returns a record that keeps its size in a compressed feed. */
+  public static Request appendRandomRecord(int sizeBytes, RandomGenerator random) {
+    byte[] data = new byte[sizeBytes];
+    random.nextBytes(data);
+    return appendRecord(data);
+  }
+
+  private static Request appendRecord(byte[] data) {
     Request.Builder request = Request.newBuilder();
-    request.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[sizeBytes]));
+    request.getAppendRecordBuilder().setData(ByteString.copyFrom(data));
     return request.build();
   }
 

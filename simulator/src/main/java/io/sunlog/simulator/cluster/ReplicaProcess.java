@@ -502,6 +502,7 @@ final class ReplicaProcess implements Effects {
     try {
       if (!host.isQueueHung(DiskRequest.Queue.FEED)) {
         storage.runMaintenance();
+        var _ = storage.compressFeedSegment(() -> {});
       }
     } catch (IOException failure) {
       host.handleFailure(failure);

@@ -17,6 +17,7 @@ import io.sunlog.simulator.invariant.DiskMonitor.Alteration;
 import io.sunlog.simulator.invariant.InvariantViolation;
 import io.sunlog.simulator.invariant.MachineClock;
 import io.sunlog.simulator.invariant.RareState;
+import io.sunlog.statemachine.FeedKeySource;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.time.Duration;
@@ -186,6 +187,9 @@ public final class SimulatedReplica {
                   Duration.ofDays(1),
                   () -> storageTime),
               loader);
+      if (factory instanceof FeedKeySource keySource) {
+        storage.setFeedKeySource(keySource);
+      }
       if (options.volumesNearlyFull) {
         FeedRetention retention =
             new FeedRetention(options.feedRetentionBytes.applyAsLong(index), 1, Duration.ofDays(1));

@@ -23,7 +23,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs every queue, maintenance and a feed reader at once on the local file system. */
+/**
+ * Runs every queue, maintenance, compression and a feed reader at once on the local file system.
+ */
 class StorageConcurrencyTest {
   private static final int LAST_INDEX = 12_000;
   private static final int BATCH_SIZE = 30;
@@ -48,6 +50,7 @@ class StorageConcurrencyTest {
             _ -> appendFeed(),
             _ -> saveSnapshot(),
             _ -> fixture.runRetention(),
+            _ -> fixture.storage.compressFeedSegment(() -> {}),
             this::readEntries,
             this::readFeed);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {

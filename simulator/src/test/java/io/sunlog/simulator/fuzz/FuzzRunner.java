@@ -1,5 +1,6 @@
 package io.sunlog.simulator.fuzz;
 
+import io.sunlog.node.storage.CompressedFeedFuzzTarget;
 import io.sunlog.node.storage.StorageFuzzTarget;
 import io.sunlog.node.transport.ConnectionFuzzTarget;
 import java.io.IOException;
@@ -18,6 +19,7 @@ public final class FuzzRunner {
           "inventory",
           "log",
           "feed",
+          "compressed-feed",
           "snapshot",
           "snapshot-data",
           "identity",
@@ -58,6 +60,7 @@ public final class FuzzRunner {
       case "message" -> new MessageFuzzTarget();
       case "inventory" -> new InventoryFuzzTarget();
       case "log", "feed", "snapshot", "snapshot-data", "identity" -> new StorageFuzzTarget(name);
+      case "compressed-feed" -> new CompressedFeedFuzzTarget();
       case "backup" -> new BackupFuzzTarget();
       default ->
           throw new IllegalArgumentException(

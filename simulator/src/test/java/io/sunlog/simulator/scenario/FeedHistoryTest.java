@@ -31,6 +31,7 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FeedHistoryTest extends Scenario {
   private static final int SNAPSHOT_INTERVAL_BYTES = 4 << 10;
 
+  private final SplittableRandom random = new SplittableRandom(1);
   private long saleIndex;
 
   @BeforeEach
@@ -755,7 +757,8 @@ class FeedHistoryTest extends Scenario {
   private void appendRecords(int gateway) {
     for (int batch = 0; batch < 16; batch++) {
       List<Call> calls =
-          Stream.generate(() -> submitWrite(gateway, InventoryRequests.appendRecord(1024)))
+          Stream.generate(
+                  () -> submitWrite(gateway, InventoryRequests.appendRandomRecord(1024, random)))
               .limit(SNAPSHOT_INTERVAL_BYTES / 1024)
               .toList();
       calls.forEach(this::awaitOk);

@@ -26,6 +26,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,7 @@ class RetentionTest extends Scenario {
   private static final long SMALL_BYTES = 64 << 10;
   private static final long LARGE_BYTES = 4 << 20;
 
+  private final SplittableRandom random = new SplittableRandom(1);
   private long saleIndex;
 
   @BeforeEach
@@ -431,7 +433,7 @@ class RetentionTest extends Scenario {
   /** Appends {@code count} records of 1 KiB, and waits for the retention. */
   private void appendRecords(int count) {
     for (int number = 0; number < count; number++) {
-      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(1024)));
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRandomRecord(1024, random)));
       cluster.runFor(ofMillis(20));
     }
     cluster.runFor(ofSeconds(1));
