@@ -107,8 +107,8 @@ final class ReplicaProcess implements Effects {
     RecoveredState recovered = storage.getRecoveredState();
     String damage = recovered.damage();
     if (damage != null
-        && damage.contains("snapshot-data-")
-        && host.isDiskIntact()
+        && damage.contains(SimulatedReplica.SNAPSHOT_DATA_PREFIX)
+        && host.getDiskMonitor().isIntact()
         && host.getFileSystem().namesCorruptedFile(damage)) {
       // An earlier start need not have read the corrupted part of a paged state.
       host.getDiskMonitor().observeAlteration(DiskMonitor.Alteration.CORRUPTION);

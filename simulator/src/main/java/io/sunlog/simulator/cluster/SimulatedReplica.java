@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's machine: its clock, its disk, and its process if one runs. */
 public final class SimulatedReplica {
+  static final String SNAPSHOT_DATA_PREFIX = "snapshot-data-";
+
   /** How much slower than true time a clock runs until its rate is set. */
   private static final double MAX_CLOCK_DRIFT = 0.001;
 
@@ -139,9 +141,12 @@ public final class SimulatedReplica {
     return stopReason;
   }
 
-  /** Returns false for a new, wiped, rolled-back or corrupted disk until it has caught up. */
+  /**
+   * Returns false for a new, wiped, rolled-back or corrupted disk until it has caught up. A start
+   * reads only a part of the snapshot, so a corrupted data file counts until it is deleted.
+   */
   public boolean isDiskIntact() {
-    return diskMonitor.isIntact();
+    return diskMonitor.isIntact() && !fileSystem.hasCorruptedFile(SNAPSHOT_DATA_PREFIX);
   }
 
   /** Returns the data directory, for faults that this class does not name. */

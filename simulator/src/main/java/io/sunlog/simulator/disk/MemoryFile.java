@@ -20,6 +20,7 @@ final class MemoryFile {
   private Content durable = new Content();
   private int unreadableStart;
   private int unreadableEnd;
+  private boolean corrupted;
 
   MemoryFile(int blockBytes, FileId id) {
     this.blockBytes = blockBytes;
@@ -32,6 +33,11 @@ final class MemoryFile {
 
   int getSize() {
     return cached.size;
+  }
+
+  /** Returns whether a bit was flipped in this file, or in the one of which it is a copy. */
+  boolean isCorrupted() {
+    return corrupted;
   }
 
   void setUnreadableRange(int offset, int length) {
@@ -103,6 +109,7 @@ final class MemoryFile {
 
   void flipBit(int offset, int bit) {
     sync();
+    corrupted = true;
     cached.bytes[offset] ^= (byte) (1 << bit);
     durable.applyChange(new Change(offset, new byte[] {cached.bytes[offset]}));
   }
@@ -112,6 +119,7 @@ final class MemoryFile {
     MemoryFile copy = new MemoryFile(blockBytes, copyId);
     copy.cached = cached.copy();
     copy.durable = cached.copy();
+    copy.corrupted = corrupted;
     return copy;
   }
 

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,6 +199,13 @@ public final class MemoryFileSystem implements FileSystem {
   /** Returns whether {@code message} has the path of a file in which a bit was flipped. */
   public boolean namesCorruptedFile(String message) {
     return corruptedNames.stream().map(this::getPath).anyMatch(message::contains);
+  }
+
+  /** Returns whether a file with a flipped bit and {@code namePrefix} can outlast a power loss. */
+  public boolean hasCorruptedFile(String namePrefix) {
+    return Stream.of(files, durableFiles)
+        .flatMap(directory -> directory.entrySet().stream())
+        .anyMatch(file -> file.getKey().startsWith(namePrefix) && file.getValue().isCorrupted());
   }
 
   /** Changes the path, as mounting the volume elsewhere does. */

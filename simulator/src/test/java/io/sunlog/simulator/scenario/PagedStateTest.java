@@ -106,6 +106,23 @@ class PagedStateTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** The campaigns' fault budget relies on this. */
+  @Test
+  void diskWithUnreadDamageIsNotIntactUntilThatFileIsReplaced() {
+    startWithOldEvent();
+    corruptOldEvent(LONDON_1);
+
+    getReplica(LONDON_1).restartProcess();
+    cluster.awaitReady();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getEvents(ProtocolEvent.STATE_DAMAGE_FOUND)).isEmpty();
+    assertThat(getReplica(LONDON_1).isDiskIntact()).isFalse();
+    awaitOk(submitOldRead(LONDON_1));
+    saveSnapshots();
+    assertThat(getReplica(LONDON_1).isDiskIntact()).isTrue();
+  }
+
   @Test
   void damagedEventIsFetchedForAWriteAlthoughTheNearestPeerIsDamagedToo() {
     startWithOldEvent();
