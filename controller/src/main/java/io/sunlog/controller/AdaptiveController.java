@@ -103,7 +103,7 @@ public final class AdaptiveController implements Controller {
             observation,
             elapsed,
             overload.isOverloaded(),
-            failover.computeUnreachableRate(observation));
+            failover.computeLostDemand(observation));
     sales.updateSales(observation, demand, failover.getDeposedLeader(), evidenceSeconds);
     history.advanceTime(
         Math.max(0, observation.nowNanos() - historyNanos) / 1e9, demand.measuredLatencyMs());

@@ -118,12 +118,9 @@ final class DemandEstimator {
     return measureLatency(gateways, Rates::writeSeconds, Rates::answeredWrites);
   }
 
-  /**
-   * {@code unreachableRate} is demand that was lost before the election, and that no meter has
-   * seen.
-   */
+  /** No meter has seen the demand of {@code lostAtElection}. */
   Demand estimateDemand(
-      Observation observation, double elapsedSeconds, boolean overloaded, double unreachableRate) {
+      Observation observation, double elapsedSeconds, boolean overloaded, LostDemand lostAtElection) {
     long arrivalCount = 0;
     double totalRate = 0;
     double totalConcurrency = 0;
@@ -168,9 +165,7 @@ final class DemandEstimator {
       reads[gateway] = rates.reads() * scale;
       writes[gateway] = rates.writes() * scale;
     }
-    boolean incomplete =
-        meters.stream().mapToDouble(GatewayMeter::getLostRate).sum() + unreachableRate
-            > MAX_LOST_SHARE * totalRate;
+    boolean incomplete = computeMissingRate(totalRate, lostAtElection) > MAX_LOST_SHARE * totalRate;
     Double latencyMs = answers > 0.1 ? Double.valueOf(1000 * latency / answers) : null;
     return new Demand(
         reads,
@@ -180,6 +175,16 @@ final class DemandEstimator {
         closedLoop,
         conflictsPerPendingWrite,
         latencyMs);
+  }
+
+  /** Returns the failed gateways' demand, as far as it has not reappeared at the others. */
+  private double computeMissingRate(double totalRate, LostDemand lostAtElection) {
+    LostDemand lost = lostAtElection;
+    for (GatewayMeter meter : meters) {
+      meter.recordTotalRate(totalRate);
+      lost = lost.addLoss(meter.getLostDemand());
+    }
+    return Math.min(lost.rate(), lost.formerTotalRate() - totalRate);
   }
 
   /** Fits the conflict model to the reported conflicts, and returns slowly to the prior. */

@@ -42,10 +42,10 @@ final class Failover {
     return ReplicaSets.contains(getFormerRegionReplicas(), target);
   }
 
-  /** Returns the former leader's rate of the regions that have no healthy replica now. */
-  double computeUnreachableRate(Observation observation) {
+  /** Returns the former leader's demand of the regions that have no healthy replica now. */
+  LostDemand computeLostDemand(Observation observation) {
     if (remainingSeconds == 0) {
-      return 0;
+      return LostDemand.NONE;
     }
     double[] rates = formerRatesByRegion.clone();
     for (int replica = 0; replica < observation.replicas().size(); replica++) {
@@ -53,7 +53,7 @@ final class Failover {
         rates[regions.getRegionOf(replica)] = 0;
       }
     }
-    return Arrays.stream(rates).sum();
+    return new LostDemand(Arrays.stream(rates).sum(), Arrays.stream(formerRatesByRegion).sum());
   }
 
   /** Returns the set of replicas that have failed too recently to lead. */

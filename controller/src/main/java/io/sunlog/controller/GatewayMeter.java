@@ -58,6 +58,7 @@ final class GatewayMeter {
   private long bootId;
   private double reportAgeSeconds;
   private double lostRate;
+  private double totalRateAtLastReport;
   private ArrivalRate arrivals;
   private BurstTracker bursts;
   private long carryOverCount;
@@ -76,9 +77,18 @@ final class GatewayMeter {
     return rates;
   }
 
-  /** Returns the rate that this gateway had before its reports recently stopped, or 0. */
-  double getLostRate() {
-    return reportAgeSeconds < CLIENT_RETURN_SECONDS ? lostRate : 0;
+  /** Returns the demand that this gateway had before its reports recently stopped. */
+  LostDemand getLostDemand() {
+    return reportAgeSeconds < CLIENT_RETURN_SECONDS
+        ? new LostDemand(lostRate, totalRateAtLastReport)
+        : LostDemand.NONE;
+  }
+
+  /** Records the demand of all gateways. Call it after {@link #recordReport}. */
+  void recordTotalRate(double totalRate) {
+    if (reportAgeSeconds == 0) {
+      totalRateAtLastReport = totalRate;
+    }
   }
 
   double estimateFirstPeriodRate() {

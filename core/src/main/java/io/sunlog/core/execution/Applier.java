@@ -466,7 +466,12 @@ public final class Applier {
 
   private long getQueueLimit() {
     long lastIndex = Math.min(log.getCommitIndex(), unconfirmedLimit);
-    return Math.min(lastIndex, state.getIndex() + MAX_QUEUED_INDEX_COUNT);
+    long limit = Math.min(lastIndex, state.getIndex() + MAX_QUEUED_INDEX_COUNT);
+    // Padding takes no time to apply, and all writes after an election wait behind it.
+    while (limit < lastIndex && log.getEntry(limit + 1).isPadding()) {
+      limit = log.getEntry(limit + 1).getLastIndex();
+    }
+    return limit;
   }
 
   private void runUntilSuspension() {

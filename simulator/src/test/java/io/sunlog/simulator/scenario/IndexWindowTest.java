@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.model.log.Payload.WindowSize.MIN_SIZE;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -15,8 +16,10 @@ import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +106,41 @@ class IndexWindowTest extends Scenario {
     assertThat(sellSeat(LONDON_1, SEAT).getResponse().getIndex())
         .isGreaterThan(lastIndex + GROWN_SIZE);
     healAndCheckHistory();
+  }
+
+  /** Each step of execution waits for the queued reads, and for two wake-ups of a thread. */
+  @Test
+  void wholePaddingIsAppliedInOneStep() {
+    startCluster();
+    submitRecords(TOKYO_1, 4 * MIN_SIZE).forEach(this::awaitOk);
+    cluster.runFor(ofSeconds(1));
+    long lastIndex = cluster.getStatus(TOKYO_2).lastIndex();
+
+    getReplica(TOKYO_1).killProcess();
+    cluster.awaitCondition(
+        "the first commit", () -> cluster.getStatus(TOKYO_2).appliedIndex() > lastIndex);
+
+    assertThat(cluster.getStatus(TOKYO_2).appliedIndex()).isGreaterThan(lastIndex + GROWN_SIZE);
+  }
+
+  @Test
+  void winnerSendsItsFirstEntriesBeforeItHasAppendedItsWholeBacklog() {
+    startCluster();
+    submitRecords(TOKYO_1, 4 * MIN_SIZE).forEach(this::awaitOk);
+    cluster.runFor(ofSeconds(1));
+    long paddingEndIndex = cluster.getStatus(TOKYO_2).lastIndex() + 1 + GROWN_SIZE;
+    List<Envelope> appends = recordMessages(isFrom(TOKYO_2).and(carriesEntry(_ -> true)));
+    getReplica(TOKYO_1).killProcess();
+    List<Call> backlog = new ArrayList<>();
+    for (int batchCount = 0; batchCount < 20; batchCount++) {
+      backlog.addAll(submitRecords(TOKYO_2, 50));
+      cluster.runFor(ofMillis(5));
+    }
+
+    backlog.forEach(this::awaitOk);
+
+    Message.Append first = (Message.Append) appends.getFirst().message();
+    assertThat(first.entries().getLast().getLastIndex() - paddingEndIndex).isBetween(1L, 300L);
   }
 
   private void dropAppendsOf(int leader) {

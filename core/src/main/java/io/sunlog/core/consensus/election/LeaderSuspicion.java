@@ -112,12 +112,15 @@ public final class LeaderSuspicion {
         : null;
   }
 
-  /** One follower that still hears the leader delays a ballot until its suspicion is overdue. */
+  /**
+   * One follower that still hears the leader delays a ballot until its suspicion is overdue. During
+   * a handoff it may only lack that entry, which the failed target was to relay.
+   */
   private boolean isEnoughForBallot(int suspicionCount) {
     Membership membership = context.getMembership();
     return suspicionCount >= membership.getFastElectionQuorum()
         || (suspicionCount >= membership.getElectionQuorum()
-            && (!isFastQuorumAvailable() || detector.areSuspicionsOverdue()));
+            && (!isFastQuorumAvailable() || detector.isHandoffPending() || detector.areSuspicionsOverdue()));
   }
 
   /** A ballot deposes the leader, so it must not start if this replica would refuse it. */

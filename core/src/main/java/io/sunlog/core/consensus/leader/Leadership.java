@@ -31,6 +31,9 @@ final class Leadership {
   private static final long REJOIN_REPEAT_INTERVAL_NANOS = 2000 * Timeouts.MILLISECOND;
   private static final long SCHEDULING_INTERVAL_NANOS = 50 * Timeouts.MILLISECOND;
 
+  /** The indexes that the first flush may append, in about a millisecond of uncompiled code. */
+  private static final int FIRST_FLUSH_INDEX_COUNT = 256;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicatedLog log;
@@ -46,6 +49,9 @@ final class Leadership {
   private final LeaderHealth health;
   private final ReplicaContext.Stopwatch sinceScheduling;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
+
+  /** The index of the first entry, or the last one of its padding. */
+  private final long takeoverEndIndex;
 
   /** The scopes whose scheduled command is on its way to the log, with the time since it left. */
   private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
@@ -107,6 +113,7 @@ final class Leadership {
     if (log.getTerm(log.getCommitIndex()) < replicator.getTerm()) {
       replicator.setMinCommitIndex(lastScheduledIndex);
     }
+    takeoverEndIndex = lastScheduledIndex;
     lastBudgetIndex = lastScheduledIndex;
     lastRetentionEntryIndex = lastScheduledIndex;
     maxRetentionIndex = lastScheduledIndex;
@@ -156,6 +163,15 @@ final class Leadership {
         && quorumChanger.isMinimumInForce()
         && !isBacklogFull()
         && window.checkRoom();
+  }
+
+  /**
+   * Returns the index at which the present flush stops appending proposals. A flush at most doubles
+   * this leadership's entries, so the first commit does not wait for a takeover's whole backlog.
+   */
+  long computeFlushEndIndex() {
+    long lastIndex = log.getLastIndex();
+    return lastIndex + Math.max(FIRST_FLUSH_INDEX_COUNT, lastIndex - takeoverEndIndex);
   }
 
   /** Returns whether this leadership has recently appended all commands of {@code batch}. */

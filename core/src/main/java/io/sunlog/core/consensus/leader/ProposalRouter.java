@@ -81,9 +81,10 @@ final class ProposalRouter {
   /** Appends the queued batches, or routes them to their holders, while the log has room. */
   void appendProposals(Leadership leadership, AppendWindow window) {
     requeueProposals();
-    incoming.reorderIfDelayed(window::estimateWork);
     IndexWindow indexWindow = leadership.getIndexWindow();
+    long flushEndIndex = leadership.computeFlushEndIndex();
     while (!incoming.isEmpty()
+        && local.log().getLastIndex() < flushEndIndex
         && leadership.acceptsCommands()
         && indexWindow.admitsCommands(incoming.getFirstCommandCount())) {
       Proposal proposal = incoming.removeFirst();
@@ -92,7 +93,10 @@ final class ProposalRouter {
       }
     }
     indexWindow.resizeForDemand(incoming.getCommandCount());
-    if (!incoming.isEmpty()) {
+    if (local.log().getLastIndex() >= flushEndIndex) {
+      context.requestFlushBy(context.getNowNanos());
+    } else if (!incoming.isEmpty()) {
+      incoming.reorderIfDelayed(window::estimateWork);
       leadership.requestFlushAfterExecution();
     }
   }

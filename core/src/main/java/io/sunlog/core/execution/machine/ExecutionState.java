@@ -316,9 +316,8 @@ public final class ExecutionState {
       case Payload.OperatorChange change -> result = applyChange(entry, change);
       case Payload other -> operatorState = operatorState.observeEntry(other);
     }
-    for (int ordinal = 0; ordinal < entry.getIndexCount(); ordinal++) {
-      feedRecord.addResult(AppliedEntry.Disposition.PROTOCOL, result);
-    }
+    feedRecord.addResult(AppliedEntry.Disposition.PROTOCOL, result);
+    feedRecord.addEmptyResults(AppliedEntry.Disposition.PROTOCOL, entry.getIndexCount() - 1);
   }
 
   /** Returns the encoded {@link ChangeResult}. */

@@ -27,6 +27,12 @@ final class ByteOutput {
     array[size++] = (byte) value;
   }
 
+  void repeatByte(int value, int count) {
+    reserveBytes(count);
+    Arrays.fill(array, size, size + count, (byte) value);
+    size += count;
+  }
+
   void writeFixedLong(long value) {
     reserveBytes(Long.BYTES);
     LONGS.set(array, size, value);

@@ -21,6 +21,12 @@ public final class FeedRecordBuilder {
     resultCount++;
   }
 
+  @SuppressWarnings("EnumOrdinal") // A test pins the codes.
+  public void addEmptyResults(AppliedEntry.Disposition disposition, int count) {
+    results.repeatByte(disposition.ordinal(), count);
+    resultCount += count;
+  }
+
   public int getResultCount() {
     return resultCount;
   }

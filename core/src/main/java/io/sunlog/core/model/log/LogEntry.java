@@ -133,6 +133,10 @@ public final class LogEntry {
     return indexCount;
   }
 
+  public boolean isPadding() {
+    return getKind() == PayloadCodec.PADDING;
+  }
+
   /** Returns the index of the preceding entry. Only a recovery skips indexes. */
   public long getPreviousIndex() {
     return getKind() == PayloadCodec.RECOVERY
