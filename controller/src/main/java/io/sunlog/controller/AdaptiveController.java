@@ -100,10 +100,7 @@ public final class AdaptiveController implements Controller {
     outages.recordHealth(failures, evidenceSeconds);
     Demand demand =
         estimator.estimateDemand(
-            observation,
-            elapsed,
-            overload.isOverloaded(),
-            failover.computeLostDemand(observation));
+            observation, elapsed, overload.isOverloaded(), failover.computeLostDemand(observation));
     sales.updateSales(observation, demand, failover.getDeposedLeader(), evidenceSeconds);
     history.advanceTime(
         Math.max(0, observation.nowNanos() - historyNanos) / 1e9, demand.measuredLatencyMs());

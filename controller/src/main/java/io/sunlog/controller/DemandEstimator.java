@@ -120,7 +120,10 @@ final class DemandEstimator {
 
   /** No meter has seen the demand of {@code lostAtElection}. */
   Demand estimateDemand(
-      Observation observation, double elapsedSeconds, boolean overloaded, LostDemand lostAtElection) {
+      Observation observation,
+      double elapsedSeconds,
+      boolean overloaded,
+      LostDemand lostAtElection) {
     long arrivalCount = 0;
     double totalRate = 0;
     double totalConcurrency = 0;

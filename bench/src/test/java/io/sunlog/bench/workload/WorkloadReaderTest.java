@@ -46,10 +46,17 @@ class WorkloadReaderTest {
 
   @ParameterizedTest
   @CsvSource({
-    "follow-the-sun, 4, 560, 0", "browse-then-buy, 4, 160, 0", "oscillation, 60, 300, 0",
-    "failover-at-opening, 10, 200, 9", "failover-at-handoff, 10, 200, 9",
-    "two-sales, 1, 90, 0", "faults-at-peak, 2, 220, 8", "faults-at-resize, 6, 240, 5",
-    "failover, 3, 255, 12", "surge, 4, 105, 0", "wipes-under-cap, 1, 90, 3"
+    "follow-the-sun, 4, 560, 0",
+    "browse-then-buy, 4, 160, 0",
+    "oscillation, 60, 300, 0",
+    "failover-at-opening, 10, 200, 9",
+    "failover-at-handoff, 10, 200, 9",
+    "two-sales, 1, 90, 0",
+    "faults-at-peak, 2, 220, 8",
+    "faults-at-resize, 6, 240, 5",
+    "failover, 3, 255, 12",
+    "surge, 4, 105, 0",
+    "wipes-under-cap, 1, 90, 3"
   })
   void readsSampleWorkload(String name, int phaseCount, long seconds, int faultCount)
       throws IOException {

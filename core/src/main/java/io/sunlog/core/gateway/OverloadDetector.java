@@ -140,7 +140,7 @@ final class OverloadDetector {
     if (leaderReachable) {
       sinceLeaderReachable.restart();
     }
-    gate.setMaxWork(isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE));
+    gate.setMaxWork(isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE), isOutage());
   }
 
   private boolean isOutage() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class RequestChannel {
   static final Outcome.Unknown OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
 
+  private static final Outcome.Unknown NO_LEADER = new Outcome.Unknown(Outcome.Reason.NO_LEADER);
+
   private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
 
   private final GatewayIntake intake;
@@ -47,22 +49,24 @@ public final class RequestChannel {
   }
 
   /**
-   * Returns whether the gateway has a credit for another read or {@code write}, and otherwise
-   * counts a refusal. A caller may use this to refuse a request before it translates it.
+   * Returns false, and counts a refusal, if the gateway is too overloaded for another read or
+   * {@code write}. A caller may use this to refuse a request before it translates it.
    */
   public boolean checkCredit(boolean write) {
     scheduleFlush();
-    if (intake.gate.hasRoom(openCount, openBytes) || (write && intake.gate.hasReserve())) {
+    if (intake.gate.hasRoom(openCount, openBytes)
+        || (write && intake.gate.hasReserve())
+        || intake.gate.isOutage()) {
       return true;
     }
-    recordRefusal(write);
+    recordRefusal(write, OVERLOADED);
     return false;
   }
 
-  private void recordRefusal(boolean write) {
+  private void recordRefusal(boolean write, Outcome.Unknown refusal) {
     refusedWriteCount += write ? 1 : 0;
     refusedReadCount += write ? 0 : 1;
-    host.recordUnknownOutcome(OVERLOADED);
+    host.recordUnknownOutcome(refusal);
   }
 
   /**
@@ -90,8 +94,10 @@ public final class RequestChannel {
         return OVERLOADED;
       }
     } else if (!admitRequest(request)) {
-      recordRefusal(request instanceof Request.Write);
-      return OVERLOADED;
+      // A client retries an overloaded replica only within its budget, and leaves it for no other.
+      Outcome.Unknown refusal = intake.gate.isOutage() ? NO_LEADER : OVERLOADED;
+      recordRefusal(request instanceof Request.Write, refusal);
+      return refusal;
     }
     if (!tryCollectRequest(request, listener, requestId)) {
       closeBatches();

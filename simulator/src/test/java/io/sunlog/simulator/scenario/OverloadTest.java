@@ -196,7 +196,7 @@ class OverloadTest extends Scenario {
     repeatAction(ofNanos(100_000), addRead);
     cluster.runFor(ofSeconds(10));
     assertThat(reads.getLast().getOutcome())
-        .isEqualTo(new Outcome.Unknown(Outcome.Reason.OVERLOADED));
+        .isEqualTo(new Outcome.Unknown(Outcome.Reason.NO_LEADER));
     stopLoad();
     repeatAction(ofNanos(100_000), addRead);
 

@@ -120,7 +120,9 @@ public final class LeaderSuspicion {
     Membership membership = context.getMembership();
     return suspicionCount >= membership.getFastElectionQuorum()
         || (suspicionCount >= membership.getElectionQuorum()
-            && (!isFastQuorumAvailable() || detector.isHandoffPending() || detector.areSuspicionsOverdue()));
+            && (!isFastQuorumAvailable()
+                || detector.isHandoffPending()
+                || detector.areSuspicionsOverdue()));
   }
 
   /** A ballot deposes the leader, so it must not start if this replica would refuse it. */
