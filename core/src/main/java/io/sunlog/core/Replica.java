@@ -46,6 +46,7 @@ import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.LinkEvent;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.Request;
@@ -67,13 +68,13 @@ import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.core.state.durable.TermState;
 import io.sunlog.core.transfer.CatchUp;
+import io.sunlog.core.transfer.Downloader;
 import io.sunlog.core.transfer.FeedHistory;
-import io.sunlog.core.transfer.LogChunkSender;
 import io.sunlog.core.transfer.LogTailExchange;
 import io.sunlog.core.transfer.SnapshotOfferGate;
 import io.sunlog.core.transfer.SnapshotReceiver;
-import io.sunlog.core.transfer.SnapshotSender;
 import io.sunlog.core.transfer.UnitRepairer;
+import io.sunlog.core.transfer.Uploader;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.statemachine.Pager;
@@ -104,11 +105,11 @@ public final class Replica {
   private final StateComparison stateComparison;
   private final Applier applier;
   private final Snapshotter snapshotter;
-  private final SnapshotSender snapshotSender;
+  private final Uploader uploader;
+  private final Downloader downloader;
   private final SnapshotReceiver snapshotReceiver;
   private final UnitRepairer unitRepairer;
   private final Follower follower;
-  private final LogChunkSender logChunkSender;
   private final CatchUp catchUp;
   private final LogTailExchange logTails;
   private final Leases leases;
@@ -170,12 +171,13 @@ public final class Replica {
         new Applier(context, local, state, scopeMachine, batchExecutor, new ApplierListener());
     stateComparison = new StateComparison(context, local, applier);
     snapshotter = new Snapshotter(context, local, applier, snapshot);
-    snapshotSender = new SnapshotSender(context);
-    snapshotReceiver = new SnapshotReceiver(context, local, loader);
-    unitRepairer = new UnitRepairer(context, local, applier);
+    uploader = new Uploader(context, local, applier, snapshotter);
+    downloader = new Downloader(context);
+    snapshotReceiver = new SnapshotReceiver(context, local, loader, downloader);
+    unitRepairer = new UnitRepairer(context, local, applier, downloader);
     follower = new Follower(context, local, recovery, revertDetector, applier);
-    logChunkSender = new LogChunkSender(context, local, snapshotter, snapshotSender);
-    catchUp = new CatchUp(context, local, follower, snapshotReceiver);
+
+    catchUp = new CatchUp(context, local, follower, snapshotReceiver, downloader);
     logTails = new LogTailExchange(context, local, recovery, follower, catchUp);
     LoadMeter loadMeter = new LoadMeter(context);
     tuner = new Tuner(context, local, applier, loadMeter, controller);
@@ -221,13 +223,16 @@ public final class Replica {
             router,
             leaderRole.getProposals(),
             reads,
-            new GatewayIntake(context, loadMeter, scopeMeter));
+            new GatewayIntake(context, loadMeter, scopeMeter),
+            downloader,
+            uploader.getBuffers());
     offerGate = new SnapshotOfferGate(context, local, revertDetector, applier::getAppliedIndex);
     feedHistory =
         new FeedHistory(
             context,
             local,
             offerGate,
+            downloader,
             router::isServing,
             applier::getState,
             leaderRole::proposeRetention,
@@ -339,7 +344,8 @@ public final class Replica {
   private static boolean transfersLog(Message message) {
     return switch (message) {
       case Message.Append append -> !append.entries().isEmpty();
-      case Message.LogTailChunk _, Message.LogChunk _, Message.SnapshotChunk _ -> true;
+      case Message.LogTailChunk _, Message.LogChunk _ -> true;
+      case Message.Chunk chunk -> chunk.object() instanceof TransferObject.SnapshotFile;
       default -> false;
     };
   }
@@ -351,6 +357,8 @@ public final class Replica {
             || message instanceof Message.HeartbeatReply
             || message instanceof Message.ProxyRequest
             || message instanceof Message.ProxyBatchMessage
+            || (message instanceof Message.TransferMessage transfer
+                && transfer.object() instanceof TransferObject.ProxyResult)
             || message instanceof Message.LogTailMessage)) {
       // Only a heartbeat shows that a start of a peer is not fenced.
       dispatchMessage(sender, senderBootId, message);
@@ -383,8 +391,7 @@ public final class Replica {
       }
       case PARTIAL_BULK_MESSAGE -> {
         recovery.recordTransferProgress(peer);
-        catchUp.recordPartialMessage(peer);
-        unitRepairer.recordPartialMessage(peer);
+        downloader.recordPartialMessage(peer);
         logTails.recordPartialMessage(peer);
       }
     }
@@ -398,25 +405,25 @@ public final class Replica {
       case DiskEvent.FeedAppended(long lastIndex) ->
           local.disk().getFeed().completeWrites(lastIndex);
       case DiskEvent.EntriesRead read -> {
-        if (!logChunkSender.completeRead(read) && replicator != null) {
+        if (!uploader.completeRead(read) && replicator != null) {
           replicator.completeRead(read);
         }
       }
       case DiskEvent.SnapshotSaved saved ->
           snapshotter.completeSave(
               saved,
-              snapshotSender.getNeededIndexes(),
+              uploader.getNeededSnapshots(),
               Math.min(
-                  logChunkSender.getNeededIndex(),
+                  uploader.getNeededIndex(),
                   replicator == null ? Long.MAX_VALUE : replicator.getNeededIndex()));
-      case DiskEvent.ChunkRead read -> snapshotSender.completeRead(read);
+      case DiskEvent.ChunkRead read when read.request().peer() == context.getSelf() ->
+          logComparison.completeRead(read);
+      case DiskEvent.ChunkRead read -> uploader.completeRead(read);
+      case DiskEvent.SnapshotResumed resumed -> snapshotReceiver.completeResumption(resumed);
       case DiskEvent.SnapshotDigested digested -> stateComparison.completeDigest(digested);
       case DiskEvent.UnitsLoaded loaded -> applier.getLoads().completeLoad(loaded);
-      case DiskEvent.UnitChunkRead read -> unitRepairer.completeRead(read);
       case DiskEvent.UnitRepaired repaired -> unitRepairer.completeRepair(repaired);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
-      case DiskEvent.FeedServed read when read.request().peer() == context.getSelf() ->
-          logComparison.completeRead(read);
       case DiskEvent.HistoryEvent completed -> feedHistory.completeDiskRequest(completed);
       case DiskEvent.SnapshotInstalled installed ->
           applier.runAfterQueuedWork(() -> installSnapshot(installed));
@@ -537,6 +544,8 @@ public final class Replica {
     if (leaderRole.getReplicator() == null) {
       catchUp.startIfCutOffFromLeader();
     }
+    downloader.advanceTime();
+    uploader.getBuffers().advanceTime();
     catchUp.advanceTime();
     unitRepairer.advanceTime();
     logTails.advanceTime();
@@ -569,11 +578,11 @@ public final class Replica {
     gateway.flush();
     leaderRole.flush();
     follower.commitOfferedEntries();
+    catchUp.flush();
     flushDisk();
     stateComparison.flush();
     applier.applyCommitted();
     follower.sendAcknowledgements();
-    catchUp.flush();
     holder.flush();
     reads.flush();
     administrator.flush();
@@ -581,8 +590,11 @@ public final class Replica {
     applier.executeQueuedWork();
     versions.publishGate();
     offerGate.flush();
+    catchUp.flush();
     gateway.collectResults();
     feedHistory.flush();
+    unitRepairer.flush();
+    downloader.flush();
     recovery.promoteIfEligible();
     flushDisk();
     local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
@@ -696,12 +708,6 @@ public final class Replica {
           tuner.receiveState(sender, state.state());
         }
       }
-      case Message.SnapshotOffer offer -> {
-        if (enterTerm(offer.term()) && commitGuard.admitsSnapshot(sender, offer.term())) {
-          offerGate.deferOffer(
-              offer.snapshot().position(), () -> catchUp.handleSnapshotOffer(sender, offer));
-        }
-      }
       case Message.CatchUpRequest request -> {
         if (enterTerm(request.term())) {
           catchUp.handleRequest(request);
@@ -715,10 +721,10 @@ public final class Replica {
       }
       case Message.LogTailMessage tail -> logTails.handleMessage(sender, tail);
 
-      case Message.LogChunkRequest request -> logChunkSender.handleRequest(sender, request);
+      case Message.TransferMessage transfer -> dispatchTransferMessage(sender, transfer);
       case Message.LogChunk chunk -> {
         if (enterTerm(chunk.term()) && commitGuard.admitsSnapshot(sender, chunk.term())) {
-          catchUp.handleLogChunk(sender, chunk);
+          downloader.handleLogChunk(sender, chunk);
         }
       }
       case Message.LinkProbeMessage probe -> leaderRole.handleLinkProbeMessage(sender, probe);
@@ -738,16 +744,26 @@ public final class Replica {
       }
       case Message.ProxyRequest request ->
           controlRequests.handleProxyRequest(sender, senderBootId, request);
-      case Message.FeedMessage feed -> {
-        commitGuard.handleFeedMessage(sender, feed);
-        feedHistory.handleMessage(sender, feed);
-      }
+      case Message.FeedMessage feed -> feedHistory.handleMessage(sender, feed);
       case Message.ProxyReply reply -> controlRequests.handleProxyReply(reply);
       case Message.ProxyBatchMessage batch -> gateway.handleMessage(sender, senderBootId, batch);
-      case Message.UnitChunkRequest request -> unitRepairer.handleRequest(sender, request);
-      case Message.UnitChunk chunk -> unitRepairer.handleChunk(sender, chunk);
-      case Message.SnapshotChunkRequest request -> snapshotSender.handleRequest(sender, request);
-      case Message.SnapshotChunk chunk -> catchUp.handleSnapshotChunk(sender, chunk);
+    }
+  }
+
+  private void dispatchTransferMessage(int sender, Message.TransferMessage message) {
+    commitGuard.handleTransferMessage(sender, message);
+    switch (message) {
+      case Message.Fetch fetch -> uploader.handleFetch(sender, fetch);
+      case Message.Chunk chunk -> downloader.handleChunk(sender, chunk);
+      case Message.Refusal refusal -> downloader.handleRefusal(sender, refusal);
+      case Message.Offer(TransferObject.SnapshotFile file) -> {
+        if (enterTerm(file.term()) && commitGuard.admitsSnapshot(sender, file.term())) {
+          offerGate.deferOffer(file.snapshot().position(), () -> catchUp.handleOffer(sender, file));
+        }
+      }
+      case Message.Offer(TransferObject.FeedPart part) -> feedHistory.handleOffer(sender, part);
+      case Message.Offer(TransferObject.ProxyResult result) -> gateway.handleOffer(sender, result);
+      case Message.Offer _ -> {}
     }
   }
 

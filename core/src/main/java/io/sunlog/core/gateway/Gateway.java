@@ -6,6 +6,7 @@ import io.sunlog.core.consensus.leader.ProposalQueue;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.GrantTable;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.PendingResults;
@@ -16,6 +17,8 @@ import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.transfer.Downloader;
+import io.sunlog.core.transfer.UploadBuffers;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -48,8 +51,7 @@ public final class Gateway {
   private final ReadCoordinator reads;
   private final GatewayIntake intake;
   private final CommandProposer proposer;
-  private final ResultChunkSender chunkSender;
-  private final ChunkTimers chunkTimers;
+  private final LargeResults largeResults;
   private final OverloadDetector overload;
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceDispatcherCheck;
@@ -74,7 +76,9 @@ public final class Gateway {
       Router router,
       ProposalQueue proposals,
       ReadCoordinator reads,
-      GatewayIntake intake) {
+      GatewayIntake intake,
+      Downloader downloader,
+      UploadBuffers buffers) {
     this.context = context;
     this.local = local;
     this.recovery = recovery;
@@ -83,8 +87,7 @@ public final class Gateway {
     this.intake = intake;
     deliveries = new Mailbox<>(intake.maxResultBytes);
     proposer = new CommandProposer(context, intake, local.terms(), proposals, reads);
-    chunkSender = new ResultChunkSender(context);
-    chunkTimers = new ChunkTimers(context);
+    largeResults = new LargeResults(context, downloader, buffers);
     overload = new OverloadDetector(context, local, intake);
     sinceScan = context.startStopwatch();
     sinceDispatcherCheck = context.startStopwatch();
@@ -128,11 +131,8 @@ public final class Gateway {
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
       }
-      case Message.ProxyResultChunk chunk -> receiveChunk(origin, chunk);
-      case Message.ProxyChunkAcknowledgement acknowledgement ->
-          chunkSender.sendNextChunk(origin, acknowledgement.transferId());
       case Message.ProxyBatchMessage _
-          when proxyOrigins.contains(origin) || chunkSender.hasTransfer(origin) -> {}
+          when proxyOrigins.contains(origin) || largeResults.tryRepeatOffers(origin) -> {}
       // The peer's own entry may already be applied here, so this replica needs another.
       case Message.ProxyCommands proxied ->
           admitProxiedBatch(
@@ -181,7 +181,6 @@ public final class Gateway {
       intake.minTokenAgeNanos = roundTripNanos + 3 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
       handleOverdueBatches(
           Math.min(2 * roundTripNanos + RESEND_ALLOWANCE_NANOS, Timeouts.RESEND_INTERVAL_NANOS));
-      chunkSender.removeIdleTransfers();
       collectResults();
       long oldestAgeNanos =
           batchesById.isEmpty()
@@ -205,6 +204,7 @@ public final class Gateway {
       }
     }
     proposer.observeCommitIndex();
+    largeResults.flush();
   }
 
   /** Accounts for the results that any thread has delivered, and frees the completed batches. */
@@ -213,7 +213,7 @@ public final class Gateway {
       PendingBatch batch = delivery.batch();
       recordResults(batch, delivery.results());
       if (batch.proxyOrigin != null) {
-        ProxyReplies.sendResults(context, chunkSender, batch.proxyOrigin, delivery.results());
+        ProxyReplies.sendResults(context, largeResults, batch.proxyOrigin, delivery.results());
       }
       batch.outcomeCount += delivery.results().getCount();
       checkInvariant(
@@ -232,21 +232,11 @@ public final class Gateway {
     batchesById.values().forEach(batch -> batch.getResults().completeRemaining(outcome));
   }
 
-  /** An unused chunk is acknowledged too, as it shows the proxy that the link's queue advances. */
-  private void receiveChunk(ProxyOrigin origin, Message.ProxyResultChunk chunk) {
-    chunkTimers.recordChunk(origin.sender());
-    long transferId = ResultChunkSender.NO_TRANSFER;
-    PendingBatch batch = batchesById.get(chunk.batchId());
-    if (batch != null && chunk.requesterBootId() == context.getBootId()) {
-      if (batch.resultAssembler == null) {
-        batch.resultAssembler = new ResultAssembler(chunkTimers, batch.getResults());
-      }
-      if (batch.resultAssembler.addChunk(origin, chunk)) {
-        transferId = chunk.transferId();
-      }
+  public void handleOffer(int proxy, TransferObject.ProxyResult result) {
+    PendingBatch batch = batchesById.get(result.batchId());
+    if (batch != null && result.requesterBootId() == context.getBootId()) {
+      largeResults.handleOffer(proxy, result, batch.getResults());
     }
-    context.sendMessage(
-        origin.sender(), new Message.ProxyChunkAcknowledgement(chunk.batchId(), transferId));
   }
 
   /**
@@ -278,7 +268,7 @@ public final class Gateway {
     } else {
       ProxyReplies.sendResults(
           context,
-          chunkSender,
+          largeResults,
           origin,
           batch.getResults().completeRemaining(RequestChannel.OVERLOADED));
     }
@@ -300,7 +290,7 @@ public final class Gateway {
       if (ageNanos < resendTimeoutNanos || batch.getResults().isCompleted()) {
         continue;
       }
-      if (batch.resultAssembler != null && batch.resultAssembler.isReceiving()) {
+      if (largeResults.isReceiving(batch.id)) {
         continue;
       }
       if (ageNanos >= Timeouts.REQUEST_TIMEOUT_NANOS - batch.inheritedAgeNanos) {

@@ -30,9 +30,6 @@ public abstract sealed class PendingBatch implements ResultSink
   /** Null for a batch of this replica's own clients. */
   @Nullable ProxyOrigin proxyOrigin;
 
-  /** Null until a chunk of a large result arrives from a proxy. */
-  @Nullable ResultAssembler resultAssembler;
-
   int attemptCount;
   long attemptNanos;
   long attemptTerm;

@@ -16,10 +16,7 @@ final class ProxyReplies {
 
   /** Sends {@code results} in messages of about {@code maxBatchBytes}. */
   static void sendResults(
-      ReplicaContext context,
-      ResultChunkSender chunkSender,
-      ProxyOrigin origin,
-      ResultBatch results) {
+      ReplicaContext context, LargeResults largeResults, ProxyOrigin origin, ResultBatch results) {
     List<Message.ProxyResults.Result> part = new ArrayList<>();
     long sizeBytes = 0;
     for (int offset = 0; offset < results.getCount(); offset++) {
@@ -29,7 +26,7 @@ final class ProxyReplies {
       if (offset + 1 == results.getCount()
           || sizeBytes + results.getResultBytes(offset + 1) > context.getLimits().maxBatchBytes()) {
         if (part.size() == 1 && sizeBytes > MAX_RESULT_BYTES) {
-          chunkSender.startTransfer(origin, part.getFirst());
+          largeResults.offerResult(origin, results.getPosition(offset), outcome);
         } else {
           context.sendMessage(
               origin.sender(), new Message.ProxyResults(origin.bootId(), origin.id(), part));
@@ -38,23 +35,6 @@ final class ProxyReplies {
         sizeBytes = 0;
       }
     }
-  }
-
-  /** Returns the state machine's bytes in {@code outcome}, which may have none. */
-  static byte[] getResultBytes(Outcome outcome) {
-    if (outcome instanceof Outcome.Answered answer) {
-      return answer.result();
-    }
-    return outcome instanceof Outcome.Written written ? written.result() : new byte[0];
-  }
-
-  static Outcome replaceResultBytes(Outcome outcome, byte[] bytes) {
-    if (outcome instanceof Outcome.Answered answer) {
-      return new Outcome.Answered(answer.index(), answer.strategy(), answer.logTimeMillis(), bytes);
-    }
-    return outcome instanceof Outcome.Written written
-        ? new Outcome.Written(written.index(), bytes)
-        : outcome;
   }
 
   static ResultBatch readResults(Message.ProxyResults message) {

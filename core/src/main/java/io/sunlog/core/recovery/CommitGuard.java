@@ -1,8 +1,10 @@
 package io.sunlog.core.recovery;
 
+import io.sunlog.core.model.log.FeedPageCodec;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
@@ -73,21 +75,24 @@ public final class CommitGuard {
     LogPosition termEnd = reply.disk().termEnd();
     boolean termEndKnown = termEnd.index() > 0 && termEnd.index() + 1 == start.index();
     if (start.index() > 0 && !termEndKnown && needsFeedComparison(sender)) {
-      context.sendMessage(sender, new Message.FeedReadRequest(local.log().getCommitIndex(), 1, 1));
+      TransferObject page = new TransferObject.FeedPage(local.log().getCommitIndex(), 1, 1);
+      int length = FeedPageCodec.TERM_BYTES;
+      context.sendMessage(sender, new Message.Fetch(page, 0, length, length, 0));
     } else {
       comparedTerms[sender] = reply.term();
     }
   }
 
   /** Compares a feed record of {@code sender} that this guard has requested. */
-  public void handleFeedMessage(int sender, Message.FeedMessage message) {
-    if (message instanceof Message.FeedRecordHeader header) {
-      comparePositions(sender, header.position().index(), List.of(header.position()));
-    } else if (message instanceof Message.FeedReadReply reply) {
-      comparePositions(
-          sender,
-          reply.fromIndex(),
-          reply.records().stream().map(record -> record.entry().getPosition()).toList());
+  public void handleTransferMessage(int sender, Message.TransferMessage message) {
+    if (!(message.object() instanceof TransferObject.FeedPage(long index, _, _))) {
+      return;
+    }
+    if (message instanceof Message.Refusal) {
+      comparePositions(sender, index, List.of());
+    } else if (message instanceof Message.Chunk chunk && chunk.offset() == 0) {
+      long term = FeedPageCodec.decodeFirstTerm(chunk.data());
+      comparePositions(sender, index, List.of(new LogPosition(term, index)));
     }
   }
 

@@ -2,12 +2,16 @@ package io.sunlog.core.recovery;
 
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.FeedPageCodec;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +42,16 @@ final class EntryDigests {
       callback.accept(computeDigest(log.getEntry(index).expandCommands(index, index).getFirst()));
     } else if (callbacks.size() < MAX_PENDING_READS) {
       callbacks.add(callback);
-      context.submitDiskRequest(
-          new DiskRequest.ServeFeed(context.getSelf(), new Message.FeedReadRequest(index, 1, 1)));
+      Message.Fetch fetch = new Message.Fetch(new TransferObject.FeedPage(index, 1, 1), 0, 1, 1, 0);
+      context.submitDiskRequest(new DiskRequest.ReadChunk(context.getSelf(), fetch, null));
     }
   }
 
-  void completeRead(DiskEvent.FeedServed event) {
-    var records = ((Message.FeedReadReply) event.reply()).records();
+  void completeRead(DiskEvent.ChunkRead event) {
+    List<AppliedEntry> records =
+        event.reply() instanceof Message.Chunk(TransferObject.FeedPage page, _, _, byte[] data)
+            ? FeedPageCodec.decodePage(data, page.fromIndex())
+            : List.of();
     callbacks.remove().accept(records.isEmpty() ? null : computeDigest(records.getFirst().entry()));
   }
 

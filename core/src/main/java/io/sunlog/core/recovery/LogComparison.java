@@ -113,7 +113,7 @@ public final class LogComparison {
   }
 
   /** Takes a feed record that this replica has read for itself. */
-  public void completeRead(DiskEvent.FeedServed event) {
+  public void completeRead(DiskEvent.ChunkRead event) {
     digests.completeRead(event);
   }
 

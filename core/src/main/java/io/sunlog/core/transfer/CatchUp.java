@@ -2,12 +2,14 @@ package io.sunlog.core.transfer;
 
 import io.sunlog.core.consensus.replication.Follower;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.peer.PeerTable;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +29,23 @@ public final class CatchUp {
   private final LocalState local;
   private final Follower follower;
   private final SnapshotReceiver snapshotReceiver;
-  private final TransferTimer timer;
+  private final Downloader downloader;
   private final LagTrend lagTrend;
   private final ReplicaContext.Stopwatch sincePeriodStart;
   private final ReplicaContext.Stopwatch sinceStart;
+  private final ReplicaContext.Stopwatch sinceRefusal;
   private final ReplicaContext.Stopwatch sinceLeaderConnected;
   private int source = Membership.NO_REPLICA;
   private int failedSources = ReplicaSets.EMPTY;
-  private TransferPacer pacer;
+
+  /** Null until the present source has offered a snapshot, and again after its install. */
+  private ReplicaContext.@Nullable Stopwatch sinceFirstOffer;
+
+  /** How far the last snapshot that the present source has refused was received. */
+  private long refusedOffset;
 
   /** Null while no catch-up is in progress, or a snapshot is being fetched or installed. */
-  private @Nullable LogChunkReceiver logReceiver;
+  private @Nullable LogReceiver logReceiver;
 
   private boolean requestedByLeader;
   private boolean snapshotInstalled;
@@ -50,17 +58,18 @@ public final class CatchUp {
       ReplicaContext context,
       LocalState local,
       Follower follower,
-      SnapshotReceiver snapshotReceiver) {
+      SnapshotReceiver snapshotReceiver,
+      Downloader downloader) {
     this.context = context;
     this.local = local;
     this.follower = follower;
     this.snapshotReceiver = snapshotReceiver;
-    timer = TransferTimer.createWithBackoff(context);
+    this.downloader = downloader;
+    sinceRefusal = context.createStopwatch();
     lagTrend = new LagTrend(context);
     sincePeriodStart = context.createStopwatch();
     sinceStart = context.startStopwatch();
     sinceLeaderConnected = context.startStopwatch();
-    pacer = new TransferPacer(context);
   }
 
   /** Starts a catch-up, unless one is in progress. */
@@ -136,88 +145,89 @@ public final class CatchUp {
     }
   }
 
-  /** Counts a part of a response as progress, as one entry can take longer than the timeouts. */
-  public void recordPartialMessage(int sender) {
-    if (sender == source) {
-      timer.recordProgress();
-    }
-  }
-
-  public void handleSnapshotOffer(int sender, Message.SnapshotOffer offer) {
+  public void handleOffer(int sender, TransferObject.SnapshotFile offer) {
     if (sender == source && logReceiver != null) {
-      // The pacer's base response time was that of other requests.
       startTransfer();
-      snapshotReceiver.startTransfer(source, offer, pacer);
-    }
-  }
-
-  public void handleSnapshotChunk(int sender, Message.SnapshotChunk chunk) {
-    if (sender == source && snapshotReceiver.isFetching(chunk.snapshot())) {
-      if (chunk.data().length == 0) {
-        snapshotReceiver.cancelTransfer();
-        replaceSource();
-      } else {
-        recordProgress(snapshotReceiver.handleChunk(chunk));
-      }
-    }
-  }
-
-  /** Handles a chunk of the current term, whose leader therefore has all its entries. */
-  public void handleLogChunk(int sender, Message.LogChunk chunk) {
-    if (sender == source && logReceiver != null && !isLeader()) {
-      recordProgress(logReceiver.handleChunk(chunk));
+      snapshotReceiver.startTransfer(source, offer);
+      sinceFirstOffer = Objects.requireNonNullElseGet(sinceFirstOffer, context::startStopwatch);
     }
   }
 
   public void advanceTime() {
-    if (source == Membership.NO_REPLICA) {
-      return;
-    }
-    if (snapshotReceiver.isInstalling()) {
+    Download download = logReceiver != null ? logReceiver.download : snapshotReceiver.getDownload();
+    if (download == null) {
       startPeriod();
-    }
-    if (!pacer.hasPendingRequests()) {
-      // The transfer waits for this replica's disk, not for the source.
-      timer.recordProgress();
-    }
-    if (timer.hasSourceTimedOut() || checkUrgentPeriod() || checkLagTrend()) {
+    } else if (download.getRefusal() != null) {
+      restartRefusedSnapshot(download);
+    } else if ((download.hasFailed() && !isWorthWaiting(download))
+        || checkUrgentPeriod()
+        || checkLagTrend()) {
       replaceSource();
-    }
-    if (timer.startAttemptIfDue()) {
-      pacer.cancelRequests();
-      snapshotReceiver.cancelRequests();
-      if (logReceiver != null) {
-        logReceiver.cancelRequests();
-      }
     }
   }
 
-  /** Sends the requests that the pacer allows. */
+  /** Consumes what has arrived, and starts the next step. */
   public void flush() {
     if (source == Membership.NO_REPLICA) {
       return;
     }
     if (isLeader()) {
       switchSource(Membership.NO_REPLICA);
-    } else if (snapshotReceiver.isInstalling()) {
-      snapshotInstalled = true;
-    } else if (snapshotReceiver.isFetching()) {
-      snapshotReceiver.requestChunks(local.disk());
-    } else {
+    } else if (snapshotReceiver.getDownload() != null) {
+      periodBytes += snapshotReceiver.writeChunks(getPriority());
+    } else if (!snapshotReceiver.isInstalling()) {
       fetchLog();
+    }
+    if (snapshotReceiver.isInstalling()) {
+      snapshotInstalled = true;
+      sinceFirstOffer = null;
+    }
+  }
+
+  private Download.Priority getPriority() {
+    return urgent ? Download.Priority.URGENT : Download.Priority.CATCH_UP;
+  }
+
+  /**
+   * Only its source can resume a snapshot. Waiting as long as the transfer has run costs at most as
+   * much as repeating it.
+   */
+  private boolean isWorthWaiting(Download download) {
+    return !urgent
+        && sinceFirstOffer != null
+        && sinceFirstOffer.getElapsedNanos() > 2 * download.getIdleNanos();
+  }
+
+  /**
+   * Asks for the source's latest snapshot as long as each attempt gets further. A source that is
+   * repairing its snapshot refuses every attempt, so they are a timeout apart.
+   */
+  private void restartRefusedSnapshot(Download download) {
+    if (sinceRefusal.restartIfElapsed(Download.TIMEOUT_NANOS)) {
+      boolean advanced = download.getNextOffset() > refusedOffset;
+      refusedOffset = download.getNextOffset();
+      startTransfer();
+      if (!advanced) {
+        replaceSource();
+      }
     }
   }
 
   private void fetchLog() {
     if (logReceiver == null) {
       startTransfer();
+      TransferObject log =
+          new TransferObject.CommittedLog(snapshotInstalled ? 0 : local.log().getCommitIndex() + 1);
       logReceiver =
-          new LogChunkReceiver(context, local.log(), follower, source, pacer, !snapshotInstalled);
+          new LogReceiver(
+              context, local, follower, downloader.startDownload(log, source, getPriority()));
     }
-    if (!logReceiver.isComplete()) {
-      logReceiver.requestChunks();
+    logReceiver.download.priority = getPriority();
+    periodBytes += logReceiver.appendEntries();
+    if (!logReceiver.download.isComplete()) {
       return;
     }
+
     switchSource(Membership.NO_REPLICA);
     int leader = local.terms().getLeader();
     if (requestedByLeader && leader != Membership.NO_REPLICA) {
@@ -290,21 +300,23 @@ public final class CatchUp {
       lagIncreaseCount = 0;
     }
     source = nextSource;
+    sinceFirstOffer = null;
+    refusedOffset = 0;
     startTransfer();
   }
 
-  /** Ends the present transfer, of a snapshot or of entries, and resets the pacer and timers. */
+  /** Ends the present transfer, of a snapshot or of entries, and resets the timers. */
   private void startTransfer() {
     snapshotReceiver.cancelTransfer();
-    logReceiver = null;
-    pacer = new TransferPacer(context);
-    timer.recordProgress();
+    if (logReceiver != null) {
+      logReceiver.download.cancel();
+      logReceiver = null;
+    }
     lagTrend.discardSample();
     startPeriod();
   }
 
   private void startPeriod() {
-    pacer.setUrgent(urgent);
     sincePeriodStart.restart();
     periodBytes = 0;
   }
@@ -332,12 +344,5 @@ public final class CatchUp {
     return lagTrend.checkIncrease(
             heartbeat.monitoring().commitIndex() - local.log().getCommitIndex())
         && lagIncreaseCount++ < context.getMembership().getToleratedFailures();
-  }
-
-  private void recordProgress(int sizeBytes) {
-    if (sizeBytes > 0) {
-      periodBytes += sizeBytes;
-      timer.recordProgress();
-    }
   }
 }

@@ -5,105 +5,74 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedExtent;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.state.context.ReplicaContext;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the feed's gaps, one {@link FeedExtent} at a time. Records with too few copies come
- * first. Then the newest do, so the transfer ends at this replica's expiry index.
+ * Fetches the feed's gaps by {@link FeedExtent}. Records with too few copies come first. Then the
+ * newest do, so the transfer ends at this replica's expiry index.
  */
 final class FeedFetcher {
+  /** Enough extents are in progress to fill a long link. */
+  private static final int MAX_TRANSFER_COUNT = 4;
 
-  private static final class Transfer {
-    final IndexSet.Range gap;
-    @Nullable FeedExtent extent;
-    long requestedBytes;
-    long receivedBytes;
+  private static final int MAX_UNWRITTEN_BYTES = 8 << 20;
 
-    Transfer(IndexSet.Range gap) {
-      this.gap = gap;
-    }
-  }
+  private record Transfer(FeedExtent extent, Download download) {}
 
   private final ReplicaContext context;
   private final PeerFeeds peerFeeds;
+  private final Downloader downloader;
 
-  private final TransferTimer timer;
-  private int source = Membership.NO_REPLICA;
-  private TransferPacer pacer;
-  private @Nullable Transfer transfer;
-  private boolean importing;
+  /** In the order of their imports. */
+  private final List<Transfer> transfers = new ArrayList<>();
+
+  /** Awaits the offer of the next extent. */
+  private @Nullable Download gapDownload;
+
   private long unwrittenBytes;
 
-  FeedFetcher(ReplicaContext context, PeerFeeds peerFeeds) {
+  FeedFetcher(ReplicaContext context, PeerFeeds peerFeeds, Downloader downloader) {
     this.context = context;
     this.peerFeeds = peerFeeds;
-
-    timer = TransferTimer.createWithFixedTimeout(context);
-    pacer = new TransferPacer(context);
+    this.downloader = downloader;
   }
 
   /** Starts to fetch the last of the {@code missing} indexes that a connected peer stores. */
   void startTransferIfIdle(IndexSet missing) {
-    if (transfer != null || importing) {
+    if (gapDownload != null || transfers.size() == MAX_TRANSFER_COUNT) {
       return;
     }
     IndexSet available = missing.intersectWith(peerFeeds.getReachableIndexes());
+    for (Transfer transfer : transfers) {
+      available = available.withoutIndexes(new IndexSet(List.of(transfer.extent().indexes())));
+    }
     if (available.isEmpty()) {
       return;
     }
+
     IndexSet underReplicated = peerFeeds.findUnderReplicated(available);
     IndexSet.Range gap =
         (underReplicated.isEmpty() ? available : underReplicated).ranges().getLast();
-    int selected = peerFeeds.selectSource(gap.last());
-    if (selected == Membership.NO_REPLICA) {
-      return;
-    }
-    if (selected != source || timer.hasSourceTimedOut()) {
-      source = selected;
-      pacer = new TransferPacer(context);
-    }
-    transfer = new Transfer(gap);
-    timer.recordProgress();
-    context.sendMessage(source, new Message.FeedExtentRequest(gap));
-  }
-
-  void handleExtent(int sender, Message.FeedExtentReply reply) {
-    if (transfer == null
-        || sender != source
-        || transfer.extent != null
-        || !transfer.gap.equals(reply.gap())) {
-      return;
-    }
-    if (reply.extent() == null) {
-      abortTransfer();
-
-    } else {
-      transfer.extent = reply.extent();
-      timer.recordProgress();
+    int source = peerFeeds.selectSource(gap.last());
+    if (source != Membership.NO_REPLICA) {
+      gapDownload = startDownload(new TransferObject.FeedGap(gap), source);
     }
   }
 
-  void handleChunk(int sender, Message.FeedChunk chunk) {
-    if (transfer == null || sender != source || !chunk.extent().equals(transfer.extent)) {
-      return;
-    }
-    pacer.recordResponse(chunk.offset(), chunk.data().length);
-    if (chunk.data().length == 0) {
-      abortTransfer();
-    } else if (chunk.offset() == transfer.receivedBytes) {
-      timer.recordProgress();
-      transfer.receivedBytes += chunk.data().length;
-      transfer.requestedBytes = Math.max(transfer.requestedBytes, transfer.receivedBytes);
-      unwrittenBytes += chunk.data().length;
-      context.submitDiskRequest(
-          new DiskRequest.WriteFeedChunk(chunk.extent(), chunk.offset(), chunk.data()));
-      if (transfer.receivedBytes >= chunk.extent().sizeBytes()) {
-        context.submitDiskRequest(new DiskRequest.ImportFeedExtent(chunk.extent()));
-        importing = true;
-        transfer = null;
-      }
+  void handleOffer(int sender, TransferObject.FeedPart part) {
+    if (gapDownload != null
+        && sender == gapDownload.getSource()
+        && gapDownload.object instanceof TransferObject.FeedGap(IndexSet.Range gap)
+        && part.extent().indexes().first() >= gap.first()
+        && part.extent().indexes().last() == gap.last()) {
+      gapDownload.cancel();
+      gapDownload = null;
+      transfers.add(new Transfer(part.extent(), startDownload(part, sender)));
     }
   }
 
@@ -112,48 +81,50 @@ final class FeedFetcher {
   }
 
   void completeImport(DiskEvent.FeedExtentImported event) {
-    importing = false;
+    Transfer transfer = transfers.removeFirst();
     if (!event.valid()) {
-      abortTransfer();
+      peerFeeds.recordFailure(transfer.download().getSource());
     }
   }
 
   void advanceTime() {
-    if (transfer == null) {
-      return;
+    if (gapDownload != null && abortIfFailed(gapDownload)) {
+      gapDownload = null;
     }
-    if (timer.hasSourceTimedOut()) {
-      abortTransfer();
-    } else if (timer.startAttemptIfDue()) {
-      pacer.cancelRequests();
-      transfer.requestedBytes = transfer.receivedBytes;
-      if (transfer.extent == null) {
-        context.sendMessage(source, new Message.FeedExtentRequest(transfer.gap));
-      }
-    }
+    transfers.removeIf(transfer -> abortIfFailed(transfer.download()));
   }
 
-  void requestChunks() {
-    if (transfer == null || transfer.extent == null) {
-      return;
-    }
-    FeedExtent extent = transfer.extent;
-    while (transfer.requestedBytes < extent.sizeBytes()
-        && unwrittenBytes < TransferPacer.MAX_PENDING_BYTES) {
-      long offset = transfer.requestedBytes;
-      int sizeBytes = (int) Math.min(pacer.getRequestBytes(), extent.sizeBytes() - offset);
-      if (sizeBytes == 0) {
+  /** Storage has one incoming file, so an extent is written after the import of the last. */
+  void writeChunks() {
+    for (Transfer transfer : transfers) {
+      FeedExtent extent = transfer.extent();
+      Download download = transfer.download();
+      Message.Chunk chunk;
+      while (unwrittenBytes < MAX_UNWRITTEN_BYTES && (chunk = download.pollChunk()) != null) {
+        unwrittenBytes += chunk.data().length;
+        context.submitDiskRequest(
+            new DiskRequest.WriteFeedChunk(extent, chunk.offset(), chunk.data()));
+      }
+      if (!download.isComplete()) {
         return;
       }
-      context.sendMessage(source, new Message.FeedChunkRequest(extent, offset, sizeBytes));
-      pacer.recordRequest(offset, sizeBytes);
-      transfer.requestedBytes += sizeBytes;
+      if (!download.isCancelled()) {
+        download.cancel();
+        context.submitDiskRequest(new DiskRequest.ImportFeedExtent(extent));
+      }
     }
   }
 
-  private void abortTransfer() {
-    peerFeeds.recordFailure(source);
-    source = Membership.NO_REPLICA;
-    transfer = null;
+  private Download startDownload(TransferObject object, int source) {
+    return downloader.startDownload(object, source, Download.Priority.HISTORY);
+  }
+
+  private boolean abortIfFailed(Download download) {
+    boolean failed = !download.isCancelled() && download.hasFailed();
+    if (failed) {
+      download.cancel();
+      peerFeeds.recordFailure(download.getSource());
+    }
+    return failed;
   }
 }

@@ -10,6 +10,7 @@ import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
@@ -37,7 +38,6 @@ public final class FeedHistory {
   private final DurableRetention retention;
   private final PeerFeeds peerFeeds;
   private final FeedFetcher fetcher;
-  private final FeedSender sender;
   private final RemoteFeedReads remoteReads;
   private final TermEndFetcher termEndFetcher;
   private final FeedPins pins;
@@ -79,6 +79,7 @@ public final class FeedHistory {
       ReplicaContext context,
       LocalState local,
       SnapshotOfferGate offerGate,
+      Downloader downloader,
       BooleanSupplier isInSync,
       Supplier<AppliedState> appliedState,
       LongConsumer retentionProposer,
@@ -99,9 +100,9 @@ public final class FeedHistory {
         new DurableRetention(appliedState.get(), recovered.entries(), local.log().getCommitIndex());
     peerFeeds = new PeerFeeds(context, local);
     demands = peerFeeds.listDemands();
-    sender = new FeedSender(context);
-    remoteReads = new RemoteFeedReads(context, peerFeeds);
-    fetcher = new FeedFetcher(context, peerFeeds);
+
+    remoteReads = new RemoteFeedReads(peerFeeds, downloader);
+    fetcher = new FeedFetcher(context, peerFeeds, downloader);
     termEndFetcher = new TermEndFetcher(context, local);
     pins = new FeedPins(context);
     sinceFailedAttach = context.createStopwatch();
@@ -187,26 +188,23 @@ public final class FeedHistory {
     remoteReads.startRead(fromIndex, maxCount, maxBytes, callback);
   }
 
+  public void handleOffer(int peer, TransferObject.FeedPart part) {
+    fetcher.handleOffer(peer, part);
+  }
+
   public void handleMessage(int peer, Message.FeedMessage message) {
     switch (message) {
-      case Message.FeedRequest request -> sender.handleRequest(peer, request);
-      case Message.FeedExtentReply reply -> fetcher.handleExtent(peer, reply);
       case Message.TermEndsRequest request -> offerGate.handleRequest(peer, request);
       case Message.TermEndsReply reply -> {
         offerGate.handleReply(peer, reply);
         termEndFetcher.handleReply(peer, reply);
       }
       case Message.FeedPin pin -> pins.handlePin(peer, pin);
-      case Message.FeedChunk chunk -> fetcher.handleChunk(peer, chunk);
-      case Message.FeedReadReply reply -> remoteReads.handleReply(peer, reply);
-      case Message.FeedRecordHeader header -> remoteReads.handleHeader(peer, header);
-      case Message.FeedResultChunk chunk -> remoteReads.handleChunk(peer, chunk);
     }
   }
 
   public void completeDiskRequest(DiskEvent.HistoryEvent event) {
     switch (event) {
-      case DiskEvent.FeedServed served -> sender.completeRequest(served);
       case DiskEvent.FeedChunkWritten(int sizeBytes) -> fetcher.completeChunkWrite(sizeBytes);
       case DiskEvent.FeedExtentImported imported -> fetcher.completeImport(imported);
       case DiskEvent.FeedAttached(IndexSet remaining) -> remainingDetachedIndexes = remaining;
@@ -233,7 +231,6 @@ public final class FeedHistory {
       retentionProposer.accept(retentionPlanner.computeRetentionIndex(getReportedCoverage()));
     }
     remoteReads.advanceTime(coverage);
-    sender.advanceTime();
     pins.advanceTime(() -> getReportedCoverage().getGaps());
     termEndFetcher.advanceTime();
     fetcher.advanceTime();
@@ -244,7 +241,8 @@ public final class FeedHistory {
   }
 
   public void flush() {
-    fetcher.requestChunks();
+    fetcher.writeChunks();
+    remoteReads.flush();
   }
 
   /** Returns the detached indexes through {@code lastIndex} that no reachable feed stores. */

@@ -7,95 +7,142 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.model.message.TransferObject;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.DiskWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches an offered snapshot in chunks, as fast as a {@link TransferPacer} allows, and installs
- * it.
+ * Writes an offered snapshot to storage, and installs it. It skips the ranges that storage has from
+ * an interrupted transfer, of the same snapshot or of an earlier one.
  */
 public final class SnapshotReceiver {
-  /** No chunk is requested while this many of the largest size await the disk. */
+  /** No chunk is written while this many of the largest size await the disk. */
   private static final int MAX_UNWRITTEN_CHUNKS = 16;
 
   private static final class Transfer {
     final int source;
-    final SnapshotDescriptor snapshot;
-    final @Nullable Long lastEntryDigest;
-    final TransferPacer pacer;
-    long receivedBytes;
-    long requestedBytes;
+    final TransferObject.SnapshotFile offer;
+    final Download layout;
+    final Download file;
+    DiskRequest.@Nullable ResumeSnapshot resumption;
 
-    Transfer(int source, Message.SnapshotOffer offer, TransferPacer pacer) {
+    Transfer(int source, TransferObject.SnapshotFile offer, Downloader downloader) {
       this.source = source;
-      snapshot = offer.snapshot();
-      lastEntryDigest = offer.lastEntryDigest();
-      this.pacer = pacer;
+      this.offer = offer;
+      layout =
+          createPausedDownload(downloader, new TransferObject.SnapshotLayout(offer.snapshot()));
+      file = createPausedDownload(downloader, offer);
+    }
+
+    private static Download createPausedDownload(Downloader downloader, TransferObject object) {
+      return downloader.startDownload(object, Membership.NO_REPLICA, Download.Priority.CATCH_UP);
     }
   }
 
   private final ReplicaContext context;
   private final LocalState local;
   private final StateLoader loader;
+  private final Downloader downloader;
   private @Nullable Transfer transfer;
   private boolean installing;
   private long unwrittenBytes;
 
-  public SnapshotReceiver(ReplicaContext context, LocalState local, StateLoader loader) {
+  public SnapshotReceiver(
+      ReplicaContext context, LocalState local, StateLoader loader, Downloader downloader) {
     this.context = context;
     this.local = local;
     this.loader = loader;
+    this.downloader = downloader;
   }
 
   /** Does nothing if the log is already committed through the snapshot of {@code offer}. */
-  public void startTransfer(int source, Message.SnapshotOffer offer, TransferPacer pacer) {
-    SnapshotDescriptor snapshot = offer.snapshot();
-    if (isUseful(snapshot)) {
+  void startTransfer(int source, TransferObject.SnapshotFile offer) {
+    if (isUseful(offer.snapshot())) {
       context.reportEvent(
           ProtocolEvent.SNAPSHOT_TRANSFER_STARTED,
-          "index " + snapshot.position().index() + " from " + context.getReplicaId(source));
-      transfer = new Transfer(source, offer, pacer);
+          "index " + offer.snapshot().position().index() + " from " + context.getReplicaId(source));
+      transfer = new Transfer(source, offer, downloader);
     }
   }
 
-  public void cancelTransfer() {
-    transfer = null;
+  void cancelTransfer() {
+    if (transfer != null) {
+      transfer.layout.cancel();
+      transfer.file.cancel();
+      transfer = null;
+    }
   }
 
-  public boolean isFetching() {
-    return transfer != null && isUseful(transfer.snapshot);
+  /** Returns null unless a snapshot that is still useful is being fetched. */
+  @Nullable Download getDownload() {
+    return transfer != null && isUseful(transfer.offer.snapshot()) ? transfer.file : null;
   }
 
-  public boolean isFetching(SnapshotDescriptor snapshot) {
-    return transfer != null && transfer.snapshot.equals(snapshot);
-  }
-
-  public boolean isInstalling() {
+  boolean isInstalling() {
     return installing;
   }
 
-  /** Writes the next expected chunk of the present transfer, and returns its size; otherwise 0. */
-  public int handleChunk(Message.SnapshotChunk chunk) {
-    if (transfer == null) {
+  /** Writes the chunks that have arrived, and returns their size. Call it during each flush. */
+  int writeChunks(Download.Priority priority) {
+    Transfer current = transfer;
+    if (current == null) {
       return 0;
     }
-    int sizeBytes = chunk.data().length;
-    transfer.pacer.recordResponse(chunk.offset(), sizeBytes);
-    if (transfer.receivedBytes != chunk.offset()) {
-      return 0;
+    current.layout.priority = priority;
+    current.file.priority = priority;
+    if (current.file.getSource() != current.source) {
+      current.file.recordProgress();
+      if (local.disk().mayPersistCommit(current.offer.snapshot().position())) {
+        current.layout.switchSource(current.source);
+        current.file.switchSource(current.source);
+      }
     }
-    transfer.receivedBytes += sizeBytes;
-    unwrittenBytes += sizeBytes;
-    context.submitDiskRequest(new DiskRequest.WriteSnapshotChunk(chunk.offset(), chunk.data()));
-    if (transfer.receivedBytes >= transfer.snapshot.sizeBytes()) {
-      startInstall(transfer.snapshot, transfer.lastEntryDigest);
+
+    int writtenBytes = 0;
+    Message.Chunk chunk;
+    while (unwrittenBytes < (long) MAX_UNWRITTEN_CHUNKS * context.getLimits().snapshotChunkBytes()
+        && (chunk = current.file.pollChunk()) != null) {
+      writtenBytes += chunk.data().length;
+      unwrittenBytes += chunk.data().length;
+      context.submitDiskRequest(new DiskRequest.WriteSnapshotChunk(chunk.offset(), chunk.data()));
+    }
+
+    if (current.file.isComplete()) {
+      startInstall(current.offer.snapshot(), current.offer.lastEntryDigest());
       installing = true;
-      transfer = null;
+      cancelTransfer();
+    } else if (current.resumption == null
+        && current.file.getNextOffset() > 0
+        && current.layout.pollContent() instanceof byte[] layout) {
+      current.resumption = new DiskRequest.ResumeSnapshot(current.source, layout);
+      context.submitDiskRequest(current.resumption);
     }
-    return sizeBytes;
+    return writtenBytes;
+  }
+
+  public void completeChunkWrite(int sizeBytes) {
+    unwrittenBytes -= sizeBytes;
+  }
+
+  public void completeResumption(DiskEvent.SnapshotResumed event) {
+    if (transfer != null && event.request().equals(transfer.resumption)) {
+      Download file = transfer.file;
+      event.storedOffsets().forEach(range -> file.skipRange(range.first(), range.last() + 1));
+    }
+  }
+
+  /** Returns the snapshot's state, or null if the file was invalid. */
+  public @Nullable AppliedState completeInstall(DiskEvent.SnapshotInstalled event) {
+    installing = false;
+    if (!event.valid()) {
+      return null;
+    }
+    context.reportEvent(
+        ProtocolEvent.SNAPSHOT_INSTALLED, "index " + event.snapshot().position().index());
+    return loader.takeState(event.snapshot());
   }
 
   /** A restart must not recover {@code snapshot} without {@code lastEntryDigest}. */
@@ -110,52 +157,6 @@ public final class SnapshotReceiver {
         .addSnapshotDigest(
             new EntryDigest(snapshot.position(), lastEntryDigest), local.log().getCommitIndex());
     local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
-  }
-
-  public void completeChunkWrite(int sizeBytes) {
-    unwrittenBytes -= sizeBytes;
-  }
-
-  /** Returns the snapshot's state, or null if the file was invalid. */
-  public @Nullable AppliedState completeInstall(DiskEvent.SnapshotInstalled event) {
-    installing = false;
-    if (!event.valid()) {
-      return null;
-    }
-    context.reportEvent(
-        ProtocolEvent.SNAPSHOT_INSTALLED, "index " + event.snapshot().position().index());
-    return loader.takeState(event.snapshot());
-  }
-
-  /** Makes the next request start after the received bytes. */
-  public void cancelRequests() {
-    if (transfer != null) {
-      transfer.requestedBytes = transfer.receivedBytes;
-    }
-  }
-
-  /** Sends the requests that the pacer allows. Call it during each flush. */
-  public void requestChunks(DiskWriter disk) {
-    if (transfer == null || !disk.mayPersistCommit(transfer.snapshot.position())) {
-      return;
-    }
-    if (!transfer.pacer.hasPendingRequests() || transfer.requestedBytes < transfer.receivedBytes) {
-      // Chunks arrived out of order, or in response to cancelled requests.
-      cancelRequests();
-    }
-    while (transfer.requestedBytes < transfer.snapshot.sizeBytes()
-        && unwrittenBytes
-            < (long) MAX_UNWRITTEN_CHUNKS * context.getLimits().snapshotChunkBytes()) {
-      int sizeBytes = transfer.pacer.getRequestBytes();
-      if (sizeBytes == 0) {
-        return;
-      }
-      context.sendMessage(
-          transfer.source,
-          new Message.SnapshotChunkRequest(transfer.snapshot, transfer.requestedBytes, sizeBytes));
-      transfer.pacer.recordRequest(transfer.requestedBytes, sizeBytes);
-      transfer.requestedBytes += sizeBytes;
-    }
   }
 
   private boolean isUseful(SnapshotDescriptor snapshot) {

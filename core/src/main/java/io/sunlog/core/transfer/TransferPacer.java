@@ -3,33 +3,30 @@ package io.sunlog.core.transfer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 
 /**
- * Paces the requests of one background transfer from one source, so that the responses take only
- * the bandwidth that other traffic leaves (journal/background-transfers.md).
+ * Paces the requests to one source, so that the responses take only the bandwidth that other
+ * traffic leaves (journal/background-transfers.md).
  *
  * <p>The rate grows exponentially until response times show a standing queue, and then falls by a
  * quarter. A queue anywhere on the path counts: at either replica's interface, between them, or at
  * the source's disk. A request asks for a millisecond's bytes, so no response is a long burst, and
  * the caller must pipeline its requests.
  */
-public final class TransferPacer {
+final class TransferPacer {
   /** The most requests that await a response. A source must accept that many from each peer. */
-  public static final int MAX_PENDING_REQUESTS = 512;
+  static final int MAX_PENDING_REQUESTS = 512;
 
-  /** The most bytes that those requests ask for. */
-  public static final int MAX_PENDING_BYTES = Message.FeedRequest.MAX_BYTES;
+  /** The most bytes that those requests ask for: 250 ms at 1 Gbit/s. */
+  static final int MAX_PENDING_BYTES = 32 << 20;
+
+  static final int MIN_REQUEST_BYTES = 4 << 10;
 
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double MIN_BYTES_PER_SECOND = 128 << 10;
   private static final double INITIAL_BYTES_PER_SECOND = 1 << 20;
   private static final double MAX_BYTES_PER_SECOND = 1 << 30;
   private static final double DECREASE_FACTOR = 0.75;
-  private static final int MIN_REQUEST_BYTES = 4 << 10;
   private static final long REQUEST_INTERVAL_NANOS = Timeouts.MILLISECOND;
 
   /** Pending requests cover the base response time and at most this much more. */
@@ -46,16 +43,25 @@ public final class TransferPacer {
   private static final int MIN_URGENT_WINDOW_REQUESTS = 2;
   private static final int MAX_URGENT_WINDOW_REQUESTS = 16;
 
-  /** {@code paced} is whether the request had to wait, and so tests the present rate. */
-  private record PendingRequest(long sentNanos, int sizeBytes, boolean paced) {}
+  /** A pending request. {@code paced} is whether it had to wait, and so tests the present rate. */
+  record Permit(TransferPacer pacer, long sentNanos, int sizeBytes, boolean paced) {
+    /** {@code timed} is false if the response may be that of an earlier request. */
+    void recordResponse(int responseBytes, boolean timed) {
+      cancel();
+      pacer.adjustRate(this, responseBytes, timed);
+    }
+
+    void cancel() {
+      pacer.pendingCount--;
+      pacer.pendingBytes -= sizeBytes;
+    }
+  }
 
   private final ReplicaContext context;
   private final QueueDetector detector = new QueueDetector();
-  private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
-
-  /** A response with such a key may answer an earlier request, so its time is not used. */
-  private final Set<Long> repeatedKeys = new HashSet<>();
-
+  private final boolean urgent;
+  private final ReplicaContext.Stopwatch sinceRequest;
+  private int pendingCount;
   private long pendingBytes;
 
   /** The bytes that were charged for requests, but that their responses did not contain. */
@@ -67,22 +73,24 @@ public final class TransferPacer {
   private long nextRequestNanos;
   private long lastDecreaseNanos;
   private boolean waiting;
-  private boolean urgent;
   private int urgentWindowRequests = MIN_URGENT_WINDOW_REQUESTS;
 
-  public TransferPacer(ReplicaContext context) {
+  /** An {@code urgent} pacer has only a window of requests, and no rate. */
+  TransferPacer(ReplicaContext context, boolean urgent) {
     this.context = context;
+    this.urgent = urgent;
+    sinceRequest = context.startStopwatch();
     nextRequestNanos = context.getNowNanos();
     lastDecreaseNanos = context.getNowNanos();
   }
 
-  /** An urgent transfer, for which commits wait, is limited only by a window of requests. */
-  public void setUrgent(boolean urgent) {
-    this.urgent = urgent;
+  /** Returns whether it has been unused for so long that its measurements are obsolete. */
+  boolean isStale() {
+    return pendingCount == 0 && sinceRequest.hasElapsed(Download.FAILURE_NANOS);
   }
 
   /** Sets a rate that is kept despite a queue, for a transfer that would never end below it. */
-  public void setMinRate(double requiredBytesPerSecond) {
+  void setMinRate(double requiredBytesPerSecond) {
     minBytesPerSecond =
         Math.clamp(requiredBytesPerSecond, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
     bytesPerSecond = Math.max(bytesPerSecond, minBytesPerSecond);
@@ -92,8 +100,11 @@ public final class TransferPacer {
    * Returns the number of bytes for which a request may ask now, or 0 if it must wait. Call it
    * during each flush while there is something to request: it schedules the next flush.
    */
-  public int getRequestBytes() {
-    int maxBytes = context.getLimits().snapshotChunkBytes();
+  int getRequestBytes() {
+    int maxBytes =
+        Math.min(
+            context.getLimits().snapshotChunkBytes(),
+            Message.Fetch.MAX_BYTES / Download.SIZE_TOLERANCE);
     int sizeBytes =
         urgent
             ? maxBytes
@@ -111,32 +122,28 @@ public final class TransferPacer {
     return sizeBytes;
   }
 
-  /** Records a request for about {@code sizeBytes}, which {@code key} identifies. */
-  public void recordRequest(long key, int sizeBytes) {
+  /** Records a request for about {@code sizeBytes}. */
+  Permit recordRequest(int sizeBytes) {
     long nowNanos = context.getNowNanos();
-    PendingRequest replaced =
-        pendingRequests.put(key, new PendingRequest(nowNanos, sizeBytes, waiting));
+    Permit permit = new Permit(this, nowNanos, sizeBytes, waiting);
+    sinceRequest.restart();
+    pendingCount++;
     pendingBytes += sizeBytes;
-    if (replaced != null) {
-      pendingBytes -= replaced.sizeBytes();
-      repeatedKeys.add(key);
-    }
     // A late flush makes up for at most one interval.
     if (nowNanos - nextRequestNanos > REQUEST_INTERVAL_NANOS) {
       nextRequestNanos = nowNanos - REQUEST_INTERVAL_NANOS;
       waiting = false;
     }
     chargeBytes(sizeBytes);
+    return permit;
   }
 
-  /** Records the response to the request {@code key}, unless that is no longer pending. */
-  public void recordResponse(long key, int sizeBytes) {
-    PendingRequest request = pendingRequests.remove(key);
-    boolean repeated = repeatedKeys.remove(key);
-    if (request == null) {
-      return;
-    }
-    pendingBytes -= request.sizeBytes();
+  void recordTimeout() {
+    urgentWindowRequests = 1;
+    decreaseRate();
+  }
+
+  private void adjustRate(Permit request, int sizeBytes, boolean timed) {
     if (urgent) {
       urgentWindowRequests = Math.min(urgentWindowRequests + 1, MAX_URGENT_WINDOW_REQUESTS);
       return;
@@ -144,7 +151,7 @@ public final class TransferPacer {
     int excessBytes = sizeBytes - request.sizeBytes() - overchargedBytes;
     overchargedBytes = Math.clamp(-excessBytes, 0, context.getLimits().snapshotChunkBytes());
     chargeBytes(Math.max(0, excessBytes));
-    if (repeated) {
+    if (!timed) {
       return;
     }
     long sentNanos = request.sentNanos();
@@ -160,26 +167,12 @@ public final class TransferPacer {
     }
   }
 
-  public boolean hasPendingRequests() {
-    return !pendingRequests.isEmpty();
-  }
-
-  /** Forgets the pending requests after a timeout, and lowers the rate. */
-  public void cancelRequests() {
-    repeatedKeys.clear();
-    repeatedKeys.addAll(pendingRequests.keySet());
-    pendingRequests.clear();
-    pendingBytes = 0;
-    urgentWindowRequests = 1;
-    decreaseRate();
-  }
-
   private boolean isWindowOpen() {
     double windowBytes =
         urgent
             ? (double) urgentWindowRequests * context.getLimits().snapshotChunkBytes()
             : computeBytes(detector.getBaseNanos() + WINDOW_MARGIN_NANOS);
-    return pendingRequests.size() < MAX_PENDING_REQUESTS && pendingBytes < windowBytes;
+    return pendingCount < MAX_PENDING_REQUESTS && pendingBytes < windowBytes;
   }
 
   private double computeBytes(long durationNanos) {

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 final class TransferPacerTest implements Effects {
   private static final int DURATION_SECONDS = 20;
 
-  private record Response(long key, int sizeBytes, long arrivalNanos) {}
+  private record Response(TransferPacer.Permit permit, long arrivalNanos) {}
 
   private record Result(double megabytesPerSecond, double maxQueueMillis) {}
 
@@ -64,7 +64,7 @@ final class TransferPacerTest implements Effects {
             random,
             this,
             new ClockReading(0, 0));
-    TransferPacer pacer = new TransferPacer(context);
+    TransferPacer pacer = new TransferPacer(context, /* urgent= */ false);
     ArrayDeque<Response> responses = new ArrayDeque<>();
     long requestedBytes = 0;
     long busyUntilNanos = 0;
@@ -73,15 +73,14 @@ final class TransferPacerTest implements Effects {
       context.advanceClocks(new ClockReading(nowNanos, nowNanos));
       while (!responses.isEmpty() && responses.getFirst().arrivalNanos() <= nowNanos) {
         Response response = responses.removeFirst();
-        pacer.recordResponse(response.key(), response.sizeBytes());
+        response.permit().recordResponse(response.permit().sizeBytes(), /* timed= */ true);
       }
       for (int sizeBytes; (sizeBytes = pacer.getRequestBytes()) > 0; requestedBytes += sizeBytes) {
         maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
         busyUntilNanos =
             Math.max(busyUntilNanos, nowNanos) + (long) (1e3 * sizeBytes / linkMegabytesPerSecond);
         long arrivalNanos = busyUntilNanos + getRoundTripNanos.applyAsLong(nowNanos);
-        responses.addLast(new Response(requestedBytes, sizeBytes, arrivalNanos));
-        pacer.recordRequest(requestedBytes, sizeBytes);
+        responses.addLast(new Response(pacer.recordRequest(sizeBytes), arrivalNanos));
       }
     }
     return new Result(requestedBytes / 1e6 / DURATION_SECONDS, maxQueueNanos / 1e6);

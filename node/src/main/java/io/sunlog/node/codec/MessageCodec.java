@@ -6,6 +6,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.OperatorCodec;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import java.util.List;
@@ -71,6 +72,17 @@ public final class MessageCodec {
             Request.Recover.class,
             Request.PrepareRecovery.class,
             Request.ConfirmRecovery.class));
+    codecs.addUnion(
+        TransferObject.class,
+        List.of(
+            TransferObject.CommittedLog.class,
+            TransferObject.SnapshotFile.class,
+            TransferObject.SnapshotLayout.class,
+            TransferObject.FeedGap.class,
+            TransferObject.FeedPart.class,
+            TransferObject.FeedPage.class,
+            TransferObject.StateUnit.class,
+            TransferObject.ProxyResult.class));
     return codecs.addUnion(
         Message.class,
         List.of(
@@ -107,31 +119,18 @@ public final class MessageCodec {
             Message.ProxyCommands.class,
             Message.ProxyQueries.class,
             Message.ProxyResults.class,
-            Message.ProxyResultChunk.class,
-            Message.ProxyChunkAcknowledgement.class,
             Message.CatchUpRequest.class,
             Message.CatchUpReply.class,
-            Message.LogChunkRequest.class,
             Message.LogChunk.class,
-            Message.SnapshotOffer.class,
-            Message.SnapshotChunkRequest.class,
-            Message.SnapshotChunk.class,
-            Message.FeedExtentRequest.class,
-            Message.FeedExtentReply.class,
-            Message.FeedChunkRequest.class,
-            Message.FeedChunk.class,
-            Message.FeedReadRequest.class,
+            Message.Offer.class,
+            Message.Fetch.class,
+            Message.Chunk.class,
+            Message.Refusal.class,
             Message.FeedPin.class,
             Message.TermEndsRequest.class,
             Message.TermEndsReply.class,
-            Message.FeedReadReply.class,
-            Message.FeedRecordHeader.class,
-            Message.FeedResultRequest.class,
-            Message.FeedResultChunk.class,
             Message.DigestRequest.class,
-            Message.DigestReply.class,
-            Message.UnitChunkRequest.class,
-            Message.UnitChunk.class));
+            Message.DigestReply.class));
   }
 
   /** Adds the types that have an encoding of their own. */

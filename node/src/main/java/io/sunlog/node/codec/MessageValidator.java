@@ -3,11 +3,13 @@ package io.sunlog.node.codec;
 import static io.sunlog.node.codec.WireReader.checkRange;
 
 import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.FeedPageCodec;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.OperatorCommand;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -54,13 +56,8 @@ record MessageValidator(int replicaCount) {
       }
       case Message.ProxyRequest(_, Request.ExecuteChange(Payload.OperatorChange change)) ->
           checkPayload(change);
-      case Message.FeedReadReply reply -> {
-        for (int offset = 0; offset < reply.records().size(); offset++) {
-          LogEntry entry = reply.records().get(offset).entry();
-          checkEqual("entry index count", entry.getIndexCount(), 1);
-          checkEqual("entry index", entry.getIndex(), reply.fromIndex() + offset);
-        }
-      }
+      case Message.Chunk(TransferObject.FeedPage _, long offset, _, byte[] data) when offset == 0 ->
+          checkRange("data.length", data.length, FeedPageCodec.TERM_BYTES, Integer.MAX_VALUE);
       default -> {}
     }
   }

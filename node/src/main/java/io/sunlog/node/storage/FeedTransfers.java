@@ -7,9 +7,11 @@ import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.FeedExtent;
+import io.sunlog.core.model.log.FeedPageCodec;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,8 +46,6 @@ final class FeedTransfers implements Closeable {
 
   DiskEvent executeRequest(DiskRequest.HistoryRequest request) throws IOException {
     return switch (request) {
-      case DiskRequest.ServeFeed serve ->
-          new DiskEvent.FeedServed(serve, createReply(serve.message()));
       case DiskRequest.WriteFeedChunk chunk -> {
         writeChunk(chunk);
         yield new DiskEvent.FeedChunkWritten(chunk.data().length);
@@ -73,18 +73,29 @@ final class FeedTransfers implements Closeable {
     }
   }
 
-  private Message createReply(Message.FeedRequest request) throws IOException {
-    return switch (request) {
-      case Message.FeedExtentRequest(IndexSet.Range gap) ->
-          new Message.FeedExtentReply(gap, findExtent(gap));
-      case Message.FeedChunkRequest(FeedExtent extent, long offset, int maxBytes) ->
-          new Message.FeedChunk(extent, offset, readChunk(extent, offset, maxBytes));
-      case Message.FeedReadRequest(long fromIndex, int maxCount, int maxBytes) ->
-          new Message.FeedReadReply(
-              fromIndex, feed.readRecords(fromIndex, maxCount, maxBytes).records());
-      case Message.FeedResultRequest result ->
-          createReply(new Message.FeedReadRequest(result.index(), 1, 1));
-    };
+  /** Returns null if the fetched records are not stored. */
+  Message.@Nullable TransferMessage createReply(Message.Fetch fetch) throws IOException {
+    switch (fetch.object()) {
+      case TransferObject.FeedGap(IndexSet.Range gap) -> {
+        FeedExtent extent = findExtent(gap);
+        return extent == null ? null : new Message.Offer(new TransferObject.FeedPart(extent));
+      }
+      case TransferObject.FeedPart(FeedExtent extent) -> {
+        byte[] data = readChunk(extent, fetch.offset(), fetch.maxBytes());
+        return data.length == 0
+            ? null
+            : new Message.Chunk(fetch.object(), fetch.offset(), extent.sizeBytes(), data);
+      }
+      case TransferObject.FeedPage(long fromIndex, int maxCount, int maxBytes) -> {
+        List<AppliedEntry> records = feed.readRecords(fromIndex, maxCount, maxBytes).records();
+        if (records.isEmpty()) {
+          return null;
+        }
+        byte[] page = FeedPageCodec.encodePage(records, TransferObject.FeedPage.MAX_BYTES);
+        return new Message.Chunk(fetch.object(), 0, page.length, page);
+      }
+      default -> throw new IllegalArgumentException(fetch.object() + " is no part of the feed");
+    }
   }
 
   /** Verifies and returns the part of {@code gap} in the segment with its last index, or null. */

@@ -40,6 +40,7 @@ final class SnapshotContent {
   private final Set<Long> damagedFileNumbers;
   private volatile StoredBytes.@Nullable DamageListener listener;
   private volatile @Nullable IOException lastFailure;
+  private volatile byte @Nullable [] layout;
 
   /** A failed read adds its file to the thread-safe {@code damagedFileNumbers}. */
   SnapshotContent(FileSystem fileSystem, SnapshotManifest manifest, Set<Long> damagedFileNumbers) {
@@ -54,6 +55,16 @@ final class SnapshotContent {
 
   SnapshotManifest getManifest() {
     return manifest;
+  }
+
+  /** Returns the encoded {@link SnapshotLayout}. */
+  byte[] getLayout() throws IOException {
+    byte[] encoded = layout;
+    if (encoded == null) {
+      encoded = SnapshotLayout.describeManifest(manifest, fileSystem).encode();
+      layout = encoded;
+    }
+    return encoded;
   }
 
   Range getRange() {

@@ -4,6 +4,7 @@ import io.sunlog.core.model.log.LogPosition;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,14 +107,25 @@ record SnapshotDataFile(long number, LogPosition position, long salt, long conte
   }
 
   /** Verifies the header, the size, and the content in [{@code from}, {@code to}). */
-  void verifyContent(FileSystem.File file, String path, long from, long to) throws IOException {
-    if (!equals(readHeader(file, path, number))) {
-      throw new CorruptionException(path + " is corrupt at offset 0, or has the wrong size");
+  void verifyContent(FileSystem fileSystem, long from, long to) throws IOException {
+    String path = fileSystem.getPath(getName());
+    try (FileSystem.File file = fileSystem.openFile(getName())) {
+      if (!equals(readHeader(file, path, number))) {
+        throw new CorruptionException(path + " is corrupt at offset 0, or has the wrong size");
+      }
+      ByteBuffer buffer = ByteBuffer.allocate(getReadBufferBytes(to - from));
+      for (long offset = from; offset < to; offset += BUFFER_BYTES) {
+        readContent(file, path, offset, (int) Math.min(BUFFER_BYTES, to - offset), buffer);
+      }
+    } catch (NoSuchFileException _) {
+      throw new CorruptionException(path + " is missing");
     }
-    ByteBuffer buffer = ByteBuffer.allocate(getReadBufferBytes(to - from));
-    for (long offset = from; offset < to; offset += BUFFER_BYTES) {
-      readContent(file, path, offset, (int) Math.min(BUFFER_BYTES, to - offset), buffer);
-    }
+  }
+
+  /** Returns whether {@code bytes} are block number {@code block}, with its checksum. */
+  boolean isValidBlock(long block, ByteBuffer bytes) {
+    int length = bytes.limit() - Integer.BYTES;
+    return length > 0 && bytes.getInt(length) == computeChecksum(block, bytes, 0, length);
   }
 
   private int computeChecksum(long block, ByteBuffer bytes, int start, int length) {

@@ -55,14 +55,6 @@ final class SnapshotManifest {
     }
   }
 
-  /** Returns the manifest of a snapshot whose content is all of {@code file}. */
-  static SnapshotManifest createForFile(SnapshotDataFile file) {
-    return new SnapshotManifest(
-        file.position(),
-        List.of(new Extent(file.number(), 0, file.contentBytes())),
-        Map.of(file.number(), file));
-  }
-
   LogPosition getPosition() {
     return position;
   }

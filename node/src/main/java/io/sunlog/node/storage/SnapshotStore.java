@@ -1,11 +1,12 @@
 package io.sunlog.node.storage;
 
 import io.sunlog.core.model.disk.DiskEvent;
-import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.disk.SnapshotReader;
 import io.sunlog.core.model.disk.UnsupportedVersionException;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.node.storage.SnapshotDataFile.CorruptionException;
 import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Snapshot;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * other methods.
  */
 final class SnapshotStore implements Closeable {
-  private static final String INCOMING_NAME = FileKind.SNAPSHOT_DATA.getName() + "incoming";
 
   /** While this empty file exists, a start verifies all of a paged state. */
   private static final String SUSPECT_FILE = "verify-snapshot";
@@ -54,7 +54,7 @@ final class SnapshotStore implements Closeable {
   private final AtomicInteger pinCount = new AtomicInteger();
   private final ArrayDeque<SnapshotDataFile> scrubQueue = new ArrayDeque<>();
   private StoredParts storedParts = StoredParts.createEmpty();
-  private @Nullable TemporaryFile incoming;
+  private final IncomingSnapshot incoming;
   private long lastFileNumber;
   private long scrubOffset;
 
@@ -62,6 +62,7 @@ final class SnapshotStore implements Closeable {
     this.fileSystem = fileSystem;
     List<Long> numbers = FileKind.SNAPSHOT_DATA.findNumbers(fileSystem.listFiles());
     lastFileNumber = numbers.isEmpty() ? 0 : numbers.getLast();
+    incoming = new IncomingSnapshot(fileSystem, () -> ++lastFileNumber);
   }
 
   /**
@@ -120,7 +121,7 @@ final class SnapshotStore implements Closeable {
           fileSystem.getPath(name) + " is corrupt: a checksum from offset 0 on does not match");
     }
     for (SnapshotDataFile data : manifest.getFiles().values()) {
-      verifyDataFile(data, 0, verifiesContent ? data.contentBytes() : 0);
+      data.verifyContent(fileSystem, 0, verifiesContent ? data.contentBytes() : 0);
     }
     snapshots.put(index, new SnapshotContent(fileSystem, manifest, damagedFileNumbers));
     return manifest.getDescriptor();
@@ -170,50 +171,46 @@ final class SnapshotStore implements Closeable {
         saved.getManifest().getDescriptor(), saved.getChangedBytes());
   }
 
-  /** Returns a range of the one data file that the snapshot's content would make. */
-  byte[] readChunk(DiskRequest.ReadSnapshotChunk request) throws IOException {
-    long index = request.snapshot().position().index();
+  /**
+   * Answers a fetch of the file or the layout of {@code snapshot}, or returns null if it is gone.
+   */
+  Message.@Nullable Chunk readChunk(SnapshotDescriptor snapshot, Message.Fetch fetch)
+      throws IOException {
+    long index = snapshot.position().index();
     SnapshotContent content = snapshots.get(index);
-    if (content == null || !content.getManifest().getDescriptor().equals(request.snapshot())) {
-      return new byte[0];
+    if (content == null || !content.getManifest().getDescriptor().equals(snapshot)) {
+      return null;
     }
     try {
-      return encodeChunk(content, request.offset(), request.maxBytes());
+      return fetch.object() instanceof TransferObject.SnapshotLayout
+          ? fetch.createChunk(content.getLayout())
+          : new Message.Chunk(
+              fetch.object(),
+              fetch.offset(),
+              snapshot.sizeBytes(),
+              encodeChunk(content, fetch.offset(), fetch.maxBytes()));
     } catch (IOException e) {
       if (content.isPaged()
           || (e instanceof NoSuchFileException && !content.equals(snapshots.get(index)))) {
-        return new byte[0]; // The damage is being repaired, or the snapshot has been deleted.
+        return null; // The damage is being repaired, or the snapshot has been deleted.
       }
       throw e;
     }
   }
 
-  /** Ignores a chunk that does not continue the file; {@link #installSnapshot} then fails. */
-  void writeChunk(long offset, byte[] data) throws IOException {
-    if (offset == 0) {
-      close();
-      incoming = new TemporaryFile(fileSystem, INCOMING_NAME);
-    }
-    if (incoming != null && incoming.getSize() == offset) {
-      incoming.appendBytes(ByteBuffer.wrap(data));
-    }
+  IncomingSnapshot getIncoming() {
+    return incoming;
   }
 
-  /** Returns whether the incoming file was {@code expected}, and has been published and read. */
+  /**
+   * Returns whether the incoming snapshot was {@code expected}, and has been published and read.
+   */
   boolean installSnapshot(SnapshotDescriptor expected, SnapshotReader reader) throws IOException {
-    if (incoming == null) {
+    SnapshotManifest manifest = incoming.completeTransfer(expected);
+    if (manifest == null) {
       return false;
     }
-    try (TemporaryFile file = incoming) {
-      incoming = null;
-      SnapshotDataFile data = verifyIncomingFile(file.getName(), expected);
-      if (data == null) {
-        fileSystem.deleteFile(file.getName());
-        return false;
-      }
-      file.publishAs(data.getName());
-      var _ = publishManifest(SnapshotManifest.createForFile(data));
-    }
+    var _ = publishManifest(manifest);
     endFullVerification();
     readContent(expected, reader);
     return true;
@@ -225,6 +222,7 @@ final class SnapshotStore implements Closeable {
     if (!snapshots.containsKey(storedParts.getManifest().getPosition().index())) {
       storedParts = StoredParts.createEmpty();
     }
+    incoming.discardIfBefore(beforeIndex);
     deleteUnusedFiles();
   }
 
@@ -237,6 +235,7 @@ final class SnapshotStore implements Closeable {
         .values()
         .forEach(content -> usedNumbers.addAll(content.getManifest().getFiles().keySet()));
     replacedManifests.forEach(manifest -> usedNumbers.addAll(manifest.getFiles().keySet()));
+    usedNumbers.addAll(incoming.getFileNumbers());
     damagedFileNumbers.retainAll(usedNumbers);
     if (pinCount.get() > 0) {
       return;
@@ -262,9 +261,7 @@ final class SnapshotStore implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (incoming != null) {
-      incoming.close();
-    }
+    incoming.close();
   }
 
   private synchronized SnapshotContent publishManifest(SnapshotManifest manifest)
@@ -303,31 +300,6 @@ final class SnapshotStore implements Closeable {
     return Arrays.copyOfRange(encoded.array(), start, start + length);
   }
 
-  private @Nullable SnapshotDataFile verifyIncomingFile(String name, SnapshotDescriptor expected)
-      throws IOException {
-    String path = fileSystem.getPath(name);
-    try (FileSystem.File file = fileSystem.openFile(name)) {
-      SnapshotDataFile data = SnapshotDataFile.readHeader(file, path, ++lastFileNumber);
-      if (data == null
-          || !expected.equals(new SnapshotDescriptor(data.position(), data.getSizeBytes()))) {
-        return null;
-      }
-      data.verifyContent(file, path, 0, data.contentBytes());
-      return data;
-    } catch (CorruptionException _) {
-      return null;
-    }
-  }
-
-  private void verifyDataFile(SnapshotDataFile data, long from, long to) throws IOException {
-    String path = fileSystem.getPath(data.getName());
-    try (FileSystem.File file = fileSystem.openFile(data.getName())) {
-      data.verifyContent(file, path, from, to);
-    } catch (NoSuchFileException _) {
-      throw new CorruptionException(path + " is missing");
-    }
-  }
-
   /** Verifies the next range of the stored parts, and records its damage. */
   private void scrubSharedFiles() throws IOException {
     Collection<SnapshotDataFile> files = storedParts.getManifest().getFiles().values();
@@ -349,7 +321,7 @@ final class SnapshotStore implements Closeable {
       scrubQueue.addFirst(data);
     }
     try {
-      verifyDataFile(data, from, to);
+      data.verifyContent(fileSystem, from, to);
     } catch (IOException e) {
       SnapshotContent content = snapshots.get(storedParts.getManifest().getPosition().index());
       if (content != null && content.isPaged()) {

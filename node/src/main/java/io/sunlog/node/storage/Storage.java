@@ -13,6 +13,8 @@ import io.sunlog.core.model.log.IdleLogTime;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.statemachine.FeedKeySource;
@@ -20,6 +22,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -299,10 +302,9 @@ public final class Storage implements Closeable {
             events.accept(feedTransfers.executeRequest(history));
         case DiskRequest.ReadEntries read ->
             events.accept(new DiskEvent.EntriesRead(read, logReader.readEntries(read)));
-        case DiskRequest.ReadSnapshotChunk read ->
-            events.accept(new DiskEvent.ChunkRead(read, snapshots.readChunk(read)));
+        case DiskRequest.ReadChunk read ->
+            events.accept(new DiskEvent.ChunkRead(read, readChunk(read)));
         case DiskRequest.LoadUnits load -> events.accept(UnitRequests.loadUnits(load));
-        case DiskRequest.ReadUnitChunk read -> events.accept(UnitRequests.readChunk(read));
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
         case DiskRequest.RejectSnapshot reject -> UnitRequests.rejectSnapshot(reject, snapshots);
         case DiskRequest.DigestSnapshot digest ->
@@ -310,9 +312,14 @@ public final class Storage implements Closeable {
                 new DiskEvent.SnapshotDigested(Digests.computeShortDigest(digest.snapshot())));
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
         case DiskRequest.WriteSnapshotChunk(long offset, byte[] data) -> {
-          snapshots.writeChunk(offset, data);
+          snapshots.getIncoming().writeChunk(offset, data);
           events.accept(new DiskEvent.ChunkWritten(data.length));
         }
+        case DiskRequest.ResumeSnapshot resume ->
+            events.accept(
+                new DiskEvent.SnapshotResumed(
+                    resume,
+                    snapshots.getIncoming().resumeTransfer(resume.source(), resume.layout())));
         case DiskRequest.InstallSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader) -> {
           detachedFeed.renameSegments();
           syncFeed();
@@ -340,6 +347,18 @@ public final class Storage implements Closeable {
       feed.skipThrough(feedIndex);
       events.accept(new DiskEvent.FeedAppended(feedIndex));
     }
+  }
+
+  private Message.@Nullable TransferMessage readChunk(DiskRequest.ReadChunk read)
+      throws IOException {
+    Message.Fetch fetch = read.fetch();
+    return switch (fetch.object()) {
+      case TransferObject.SnapshotFile file -> snapshots.readChunk(file.snapshot(), fetch);
+      case TransferObject.SnapshotLayout layout -> snapshots.readChunk(layout.snapshot(), fetch);
+      case TransferObject.StateUnit _ ->
+          UnitRequests.readChunk(fetch, Objects.requireNonNull(read.unit()));
+      default -> feedTransfers.createReply(fetch);
+    };
   }
 
   private void writeLog(List<DiskRequest.Write> writes) throws IOException {

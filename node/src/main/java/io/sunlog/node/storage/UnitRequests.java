@@ -2,12 +2,15 @@ package io.sunlog.node.storage;
 
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.statemachine.StoredBytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Executes the requests for a paged state's units. A failed read is damage, and stops nothing. */
 final class UnitRequests {
@@ -26,11 +29,14 @@ final class UnitRequests {
     }
   }
 
-  static DiskEvent readChunk(DiskRequest.ReadUnitChunk request) {
-    try (InputStream input = request.bytes().openStream()) {
-      return new DiskEvent.UnitChunkRead(request, input.readAllBytes());
+  /** Returns null if the fetched range of {@code unit} is unreadable. */
+  static Message.@Nullable Chunk readChunk(Message.Fetch fetch, StoredBytes unit) {
+    long length = Math.min(unit.getLength() - fetch.offset(), fetch.maxBytes());
+    try (InputStream input = unit.sliceRange(fetch.offset(), length).openStream()) {
+      return new Message.Chunk(
+          fetch.object(), fetch.offset(), unit.getLength(), input.readAllBytes());
     } catch (IOException _) {
-      return new DiskEvent.UnitChunkRead(request, new byte[0]);
+      return null;
     }
   }
 

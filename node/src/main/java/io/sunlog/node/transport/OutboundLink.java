@@ -68,7 +68,7 @@ final class OutboundLink {
     return switch (lane) {
       case CONTROL -> 256 << 10;
       case DATA -> 32 << 20;
-      case BULK -> 16 << 20;
+      case BULK -> 48 << 20;
     };
   }
 

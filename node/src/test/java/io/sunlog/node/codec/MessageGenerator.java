@@ -1,6 +1,5 @@
 package io.sunlog.node.codec;
 
-import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.CommandBatch;
@@ -28,6 +27,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.MonitoringReport;
 import io.sunlog.core.model.message.PeerEvidence;
 import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.message.VersionReport;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
@@ -175,15 +175,6 @@ public final class MessageGenerator {
             generateOutcomes().stream()
                 .map(outcome -> new Message.ProxyResults.Result(random.nextInt(1024), outcome))
                 .toList()),
-        new Message.ProxyResultChunk(
-            random.nextLong(),
-            nextCount(),
-            nextCount(),
-            random.nextInt(1 << 30),
-            random.nextInt(1 << 30),
-            new Message.ProxyResults.Result(
-                random.nextInt(1024), new Outcome.Written(nextCount(), nextBytes()))),
-        new Message.ProxyChunkAcknowledgement(nextCount(), nextCount()),
         new Message.ReleaseRequest(nextCount(), nextIndexes()),
         new Message.Release(nextCount(), nextIndexes()),
         new Message.ReadProbe(
@@ -200,33 +191,19 @@ public final class MessageGenerator {
             nextPosition(),
             1 + nextReplica(),
             random.nextBoolean()),
-        new Message.SnapshotOffer(
-            nextCount(), nextSnapshot(), random.nextBoolean() ? random.nextLong() : null),
-        new Message.SnapshotChunkRequest(nextSnapshot(), nextCount(), random.nextInt(1, 1 << 20)),
+        new Message.Offer(nextTransferObject()),
+        new Message.Fetch(
+            nextTransferObject(),
+            nextSmallCount(),
+            1L + nextSmallCount(),
+            random.nextInt(1, 1 << 20),
+            nextSmallCount()),
+        new Message.Chunk(
+            nextTransferObject(), 1L + nextSmallCount(), nextSmallCount(), nextBytes()),
+        new Message.Refusal(nextTransferObject(), nextCount()),
         new Message.CatchUpRequest(nextCount(), random.nextBoolean()),
         new Message.CatchUpReply(nextCount(), nextCount()),
-        new Message.LogChunkRequest(
-            nextCount(),
-            nextCount(),
-            nextCount(),
-            random.nextInt(1, 1 << 20),
-            random.nextBoolean()),
         nextLogChunk(),
-        new Message.FeedExtentRequest(nextRange()),
-        new Message.FeedExtentReply(nextRange(), random.nextBoolean() ? null : nextExtent()),
-        new Message.FeedChunkRequest(nextExtent(), nextSmallCount(), random.nextInt(1, 1 << 20)),
-        new Message.FeedChunk(nextExtent(), nextSmallCount(), nextBytes()),
-        new Message.FeedReadRequest(
-            1L + nextSmallCount(), random.nextInt(1, 1000), random.nextInt(1, 1 << 20)),
-        nextFeedReadReply(),
-        new Message.FeedRecordHeader(
-            new LogPosition(nextSmallCount(), 1L + nextSmallCount()),
-            AppliedEntry.Disposition.DUPLICATE,
-            random.nextInt(1, LogEntry.MAX_ENCODED_BYTES),
-            random.nextInt(1 << 30),
-            random.nextLong(1L << 32)),
-        new Message.FeedResultRequest(1L + nextSmallCount(), random.nextInt(1 << 30)),
-        new Message.FeedResultChunk(1L + nextSmallCount(), random.nextInt(1 << 30), nextBytes()),
         new Message.DigestRequest(
             random.nextLong(), Epoch.createRoot(Epoch.ANONYMOUS_ID, nextSmallCount()), nextCount()),
         new Message.DigestReply(
@@ -239,13 +216,9 @@ public final class MessageGenerator {
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean()),
-        new Message.UnitChunkRequest(
-            "unit-" + nextSmallCount(), nextCount(), random.nextLong(), nextCount()),
-        new Message.UnitChunk(random.nextLong(), nextCount(), nextCount(), nextBytes()),
         new Message.FeedPin(1L + nextSmallCount()),
         new Message.TermEndsRequest(nextSmallCount()),
-        new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))),
-        new Message.SnapshotChunk(nextSnapshot(), nextCount(), nextBytes()));
+        new Message.TermEndsReply(List.of(new LogPosition(nextSmallCount(), nextSmallCount()))));
   }
 
   private List<Request.Control> generateRequests() {
@@ -387,20 +360,28 @@ public final class MessageGenerator {
     return new Message.LogChunk(append.term(), nextCount(), append.entries(), nextCount());
   }
 
-  private Message nextFeedReadReply() {
-    long fromIndex = 1L + nextSmallCount();
-    return new Message.FeedReadReply(
-        fromIndex,
-        LongStream.range(fromIndex, fromIndex + random.nextInt(4))
-            .mapToObj(this::nextFeedRecord)
-            .toList());
-  }
-
-  private AppliedEntry nextFeedRecord(long index) {
-    return new AppliedEntry(
-        LogEntry.create(index, nextCount(), nextCount(), nextCommand()),
-        nextElement(AppliedEntry.Disposition.values()),
-        nextBytes());
+  private TransferObject nextTransferObject() {
+    return nextElement(
+        new TransferObject[] {
+          new TransferObject.CommittedLog(nextCount()),
+          new TransferObject.SnapshotFile(
+              nextCount(), nextSnapshot(), random.nextBoolean() ? random.nextLong() : null),
+          new TransferObject.SnapshotLayout(nextSnapshot()),
+          new TransferObject.FeedGap(nextRange()),
+          new TransferObject.FeedPart(nextExtent()),
+          new TransferObject.FeedPage(
+              1L + nextSmallCount(), random.nextInt(1, 1000), random.nextInt(1, 1 << 18)),
+          new TransferObject.StateUnit("unit-" + nextSmallCount(), nextCount(), random.nextLong()),
+          new TransferObject.ProxyResult(
+              random.nextLong(),
+              nextCount(),
+              random.nextInt(1024),
+              random.nextLong(),
+              nextCount(),
+              random.nextBoolean() ? null : nextElement(ReadStrategy.values()),
+              nextSigned(),
+              random.nextInt(1, 1 << 30))
+        });
   }
 
   private FeedExtent nextExtent() {

@@ -6,9 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.sunlog.core.model.log.LogId;
-import io.sunlog.core.model.log.LogPosition;
-import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.node.tls.CertificateIdentity;
 import io.sunlog.node.tls.ReplicaTls;
@@ -36,7 +35,7 @@ final class PeerTlsTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final Message MESSAGE =
-      new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0, 1);
+      new Message.Fetch(new TransferObject.CommittedLog(0), 0, 1, 1, 0);
 
   @TempDir Path directory;
   private X509Bundle authority;

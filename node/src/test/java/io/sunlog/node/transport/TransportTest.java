@@ -10,12 +10,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.sunlog.core.model.log.LogId;
-import io.sunlog.core.model.log.LogPosition;
-import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.LinkEvent;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -48,7 +47,7 @@ final class TransportTest {
       new Message.VoteReply(1, true, 2, DurableWatermark.NONE);
   private static final Message DATA_MESSAGE = createDataMessage(0);
   private static final Message BULK_MESSAGE =
-      new Message.SnapshotChunkRequest(new SnapshotDescriptor(LogPosition.ORIGIN, 1), 0, 1);
+      new Message.Fetch(new TransferObject.CommittedLog(0), 0, 1, 1, 0);
 
   private TransportFixture fixture;
   private Endpoint endpointA;

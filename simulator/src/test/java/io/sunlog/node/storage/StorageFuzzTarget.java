@@ -27,6 +27,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Replaces one file of a data directory, and recovers the directory. The input's first byte selects
@@ -115,7 +116,11 @@ public final class StorageFuzzTarget implements FuzzTarget {
       writeFile(
           fileSystem,
           FileKind.SNAPSHOT.getName(SNAPSHOT_INDEX),
-          SnapshotManifest.createForFile(data).encodeFile());
+          new SnapshotManifest(
+                  data.position(),
+                  List.of(new SnapshotManifest.Extent(data.number(), 0, data.contentBytes())),
+                  Map.of(data.number(), data))
+              .encodeFile());
     }
   }
 

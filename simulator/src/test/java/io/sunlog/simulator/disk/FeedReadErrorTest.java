@@ -7,7 +7,6 @@ import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogPosition;
-import io.sunlog.core.model.message.Message;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.StorageOptions;
@@ -86,7 +85,7 @@ class FeedReadErrorTest {
 
   @Test
   void unreadableFetchedFileIsRejectedWithoutAStop() throws IOException {
-    Message.FeedChunk chunk = fixture.readExtent(new IndexSet.Range(1, 500));
+    StorageFixture.FeedChunk chunk = fixture.readExtent(new IndexSet.Range(1, 500));
     disk.setUnreadableFiles(name -> name.startsWith("feed-incoming"));
 
     assertThat(fixture.importChunk(chunk)).isFalse();

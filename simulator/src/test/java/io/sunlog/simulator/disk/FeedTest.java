@@ -11,7 +11,6 @@ import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
-import io.sunlog.core.model.message.Message;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.storage.FeedSizeLimit;
@@ -73,7 +72,7 @@ class FeedTest {
     StorageFixture receiver = new StorageFixture(new MemoryFileSystem(2), createOptions(512));
     receiver.execute(new DiskRequest.SkipFeed(20));
 
-    Message.FeedChunk chunk = source.readExtent(new IndexSet.Range(1, 20));
+    StorageFixture.FeedChunk chunk = source.readExtent(new IndexSet.Range(1, 20));
     chunk.data()[500] ^= 1;
     assertThat(receiver.importChunk(chunk)).isFalse();
     assertThat(receiver.storage.getFeedCoverage().getMissing()).isEqualTo(IndexSet.ofRange(1, 20));

@@ -16,6 +16,7 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
@@ -263,24 +264,33 @@ final class StorageFixture implements AutoCloseable {
     }
   }
 
+  record FeedChunk(FeedExtent extent, byte[] data) {}
+
   /** Returns the last extent of {@code gap} as one chunk, or null if it is not stored. */
-  Message.FeedChunk readExtent(IndexSet.Range gap) throws IOException {
-    FeedExtent extent =
-        ((Message.FeedExtentReply) serveFeed(new Message.FeedExtentRequest(gap))).extent();
-    return extent == null
-        ? null
-        : (Message.FeedChunk) serveFeed(new Message.FeedChunkRequest(extent, 0, 1 << 20));
+  FeedChunk readExtent(IndexSet.Range gap) throws IOException {
+    return serveFetch(new TransferObject.FeedGap(gap), 0, 1)
+            instanceof Message.Offer(TransferObject.FeedPart part)
+        ? new FeedChunk(part.extent(), readBytes(part, 0, 1 << 20))
+        : null;
   }
 
-  boolean importChunk(Message.FeedChunk chunk) throws IOException {
+  boolean importChunk(FeedChunk chunk) throws IOException {
     execute(new DiskRequest.WriteFeedChunk(chunk.extent(), 0, chunk.data()));
     return ((DiskEvent.FeedExtentImported)
             execute(new DiskRequest.ImportFeedExtent(chunk.extent())))
         .valid();
   }
 
-  private Message serveFeed(Message.FeedRequest request) throws IOException {
-    return ((DiskEvent.FeedServed) execute(new DiskRequest.ServeFeed(0, request))).reply();
+  private Message serveFetch(TransferObject object, long offset, int maxBytes) throws IOException {
+    Message.Fetch fetch = new Message.Fetch(object, offset, maxBytes, maxBytes, offset);
+    return ((DiskEvent.ChunkRead) execute(new DiskRequest.ReadChunk(0, fetch, null))).reply();
+  }
+
+  /** Returns no bytes for a refusal. */
+  byte[] readBytes(TransferObject object, long offset, int maxBytes) throws IOException {
+    return serveFetch(object, offset, maxBytes) instanceof Message.Chunk chunk
+        ? chunk.data()
+        : new byte[0];
   }
 
   SnapshotDescriptor saveSnapshot(LogPosition position) throws IOException {
@@ -298,8 +308,7 @@ final class StorageFixture implements AutoCloseable {
   }
 
   byte[] readChunk(SnapshotDescriptor snapshot, long offset, int maxBytes) throws IOException {
-    DiskEvent event = execute(new DiskRequest.ReadSnapshotChunk(0, snapshot, offset, maxBytes));
-    return ((DiskEvent.ChunkRead) event).data();
+    return readBytes(new TransferObject.SnapshotFile(0, snapshot, null), offset, maxBytes);
   }
 
   boolean installSnapshot(SnapshotDescriptor snapshot) throws IOException {

@@ -1,11 +1,13 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.CommittedLog;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
@@ -57,7 +59,7 @@ class CatchUpProgressTest extends LivenessScenario {
     startRecordLoad(TOKYO_1, ofMillis(20), 10_000);
     cluster.runFor(ofSeconds(5));
     network.limitDownlink(VIRGINIA_2, 3 * MEGABIT);
-    List<Envelope> requests = recordMessages(hasType(Message.LogChunkRequest.class));
+    List<Envelope> requests = recordMessages(fetches(CommittedLog.class));
 
     getReplica(VIRGINIA_2).startProcess();
     cluster.runFor(ofSeconds(25));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
@@ -49,7 +50,7 @@ class CommitBeforeDurableTermTest extends Scenario {
     network.dropMessages(
         envelope -> {
           if (envelope.sender() == LONDON_2
-              && envelope.message() instanceof Message.SnapshotChunkRequest) {
+              && Messages.fetches(SnapshotFile.class).test(envelope)) {
             chunkRequests.add(envelope.message());
           }
           return false;

@@ -5,12 +5,14 @@ import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.ProcessThrottle;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -140,7 +142,7 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
       network.healLink(TOKYO_2, SEOUL);
     } else {
       network.healAllLinks();
-      network.dropMessages(hasType(Message.SnapshotChunk.class));
+      network.dropMessages(carriesChunkOf(SnapshotFile.class));
     }
 
     getReplica(SEOUL).startProcess();

@@ -2,8 +2,11 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.FEED_GAP_FOUND;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
+import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.offers;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,10 +15,10 @@ import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.Message.FeedChunk;
-import io.sunlog.core.model.message.Message.FeedExtentRequest;
-import io.sunlog.core.model.message.Message.FeedReadReply;
-import io.sunlog.core.model.message.Message.FeedRequest;
+import io.sunlog.core.model.message.TransferObject.FeedGap;
+import io.sunlog.core.model.message.TransferObject.FeedPage;
+import io.sunlog.core.model.message.TransferObject.FeedPart;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.Drain;
@@ -254,7 +257,7 @@ class FeedHistoryTest extends Scenario {
     appendRecords(awaitElection());
     commits.releaseMessages();
     blockFetches(TOKYO_2);
-    Rule offers = network.holdMessages(hasType(Message.SnapshotOffer.class));
+    Rule offers = network.holdMessages(offers(SnapshotFile.class));
     getReplica(TOKYO_2).startProcess();
     pollUntil("an offer", () -> offers.getMatchCount() > 0);
     cluster.runFor(ofMillis(300));
@@ -290,7 +293,9 @@ class FeedHistoryTest extends Scenario {
           .setUnreadableRange("feed-0000000000000000001", 0, 1 << 20);
     }
     // SEOUL detaches its segment last, so only it reports the indexes as about to be attached.
-    Rule requests = network.dropMessages(hasType(FeedRequest.class));
+    Rule requests =
+        network.dropMessages(
+            fetches(FeedGap.class).or(fetches(FeedPart.class)).or(fetches(FeedPage.class)));
     for (int replica : getAllReplicas()) {
       if (replica != SEOUL) {
         readSale(replica);
@@ -414,11 +419,13 @@ class FeedHistoryTest extends Scenario {
     appendRecords(TOKYO_1);
     replaceDisk(LONDON_1);
     network.releaseAllRules();
-    List<Envelope> chunks = recordMessages(hasType(FeedChunk.class).and(Messages.isTo(LONDON_1)));
+    List<Envelope> chunks =
+        recordMessages(carriesChunkOf(FeedPart.class).and(Messages.isTo(LONDON_1)));
     blockFetches(getReplicasExcept(LONDON_1));
     pollUntil("a chunk", () -> !chunks.isEmpty());
 
-    assertThat(((FeedChunk) chunks.getFirst().message()).extent().indexes().last())
+    Message.Chunk first = (Message.Chunk) chunks.getFirst().message();
+    assertThat(((FeedPart) first.object()).extent().indexes().last())
         .isLessThanOrEqualTo(lastIndex);
     healAndCheckHistory();
   }
@@ -442,7 +449,7 @@ class FeedHistoryTest extends Scenario {
     writeUntilLogIsCompacted();
     Rule fetches = blockFetches(LONDON_1);
     List<Envelope> replies =
-        recordMessages(hasType(FeedReadReply.class).or(hasType(FeedChunk.class)));
+        recordMessages(carriesChunkOf(FeedPage.class).or(carriesChunkOf(FeedPart.class)));
     replaceDisk(LONDON_1);
 
     assertSaleIsReadable(LONDON_1);
@@ -618,7 +625,7 @@ class FeedHistoryTest extends Scenario {
     SimulatedReplica replica = getReplica(LONDON_1);
     for (int operationCount : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 8}) {
       network.runBeforeNextMessage(
-          hasType(FeedChunk.class),
+          carriesChunkOf(FeedPart.class),
           () -> replica.crashDuringDiskOperation(operationCount, losesPower));
       pollUntil("a crash during the fetch", () -> !replica.isRunning());
       replica.startProcess();
@@ -767,7 +774,7 @@ class FeedHistoryTest extends Scenario {
   }
 
   private Rule blockFetches(int... replicas) {
-    return network.dropMessages(hasType(FeedExtentRequest.class).and(isFrom(replicas)));
+    return network.dropMessages(fetches(FeedGap.class).and(isFrom(replicas)));
   }
 
   private void damageSnapshots(int replica) throws IOException {

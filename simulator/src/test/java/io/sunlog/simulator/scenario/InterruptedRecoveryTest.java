@@ -4,8 +4,8 @@ import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.INDEX_RANGE_STARTED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
-import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Messages.offers;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
@@ -61,8 +62,7 @@ class InterruptedRecoveryTest extends Scenario {
     cluster.submitRequest(LONDON_1, new Recover(true));
     int winner = awaitElection();
     int[] holders = {winner, TOKYO_1, TOKYO_2};
-    network.dropMessages(
-        isTo(getReplicasExcept(holders)).and(hasType(Message.SnapshotOffer.class)));
+    network.dropMessages(isTo(getReplicasExcept(holders)).and(offers(SnapshotFile.class)));
     pollUntil("the winner to be ready", () -> cluster.getStatus(winner).ready());
     long lostIndex = loseSale(winner, holders);
 
@@ -164,7 +164,7 @@ class InterruptedRecoveryTest extends Scenario {
     applyToReplicas(SimulatedReplica::wipeDisk, LOST_REPLICAS);
     applyToReplicas(SimulatedReplica::startProcess, LOST_REPLICAS);
     cluster.runFor(ofMillis(1500));
-    network.dropMessages(hasType(Message.SnapshotOffer.class));
+    network.dropMessages(offers(SnapshotFile.class));
     cluster.submitRequest(LONDON_1, new Recover(true));
     cluster.awaitEvent(INDEX_RANGE_STARTED);
 

@@ -1,5 +1,7 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
+import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
@@ -9,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.FeedGap;
+import io.sunlog.core.model.message.TransferObject.FeedPage;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
@@ -79,29 +83,37 @@ class LargeResultTest extends Scenario {
   @Test
   void readContinuesWithAnotherPeerAndBeyondItsTimeout() {
     startClusterWithGap();
-    List<Envelope> chunks = recordMessages(hasType(Message.FeedResultChunk.class));
+    List<Envelope> chunks = recordMessages(carriesChunkOf(FeedPage.class));
     long startNanos = cluster.getNowNanos();
     FeedRead read = getReplica(LONDON_1).readFeed(largeIndex, 1, 1);
 
     for (int failureCount = 1; failureCount <= 4; failureCount++) {
-      int chunkCount = 3 * failureCount;
-      cluster.awaitCondition("chunks", () -> chunks.size() >= chunkCount);
+      int sourceCount = failureCount;
+      cluster.awaitCondition(
+          "a chunk from another peer",
+          () -> chunks.stream().map(Envelope::sender).distinct().count() >= sourceCount);
       network.dropMessages(
-          hasType(Message.FeedMessage.class).and(isFrom(chunks.getLast().sender())));
+          hasType(Message.TransferMessage.class).and(isFrom(chunks.getLast().sender())));
     }
 
     assertHasLargeResult(read);
     assertThat(cluster.getNowNanos() - startNanos).isGreaterThan(ofSeconds(3).toNanos());
+    assertThat(chunks)
+        .filteredOn(chunk -> ((Message.Chunk) chunk.message()).offset() == 0)
+        .hasSize(1);
   }
 
   @Test
-  void chunksThatDoNotMatchTheHeadersChecksumGiveNoRecord() {
+  void chunksThatDoNotMatchThePagesChecksumGiveNoRecord() {
     startClusterWithGap();
     network.rewriteMessages(
         message ->
-            message instanceof Message.FeedResultChunk chunk && chunk.offset() > 0
-                ? new Message.FeedResultChunk(
-                    chunk.index(), chunk.offset(), new byte[chunk.data().length])
+            message instanceof Message.Chunk chunk && chunk.offset() > 0
+                ? new Message.Chunk(
+                    chunk.object(),
+                    chunk.offset(),
+                    chunk.sizeBytes(),
+                    new byte[chunk.data().length])
                 : message);
 
     assertThat(awaitRecords(getReplica(LONDON_1).readFeed(largeIndex, 1, 1)).size()).isZero();
@@ -131,7 +143,7 @@ class LargeResultTest extends Scenario {
     }
     largeRequest = request.build();
     startClusterWithGap();
-    List<Envelope> chunks = recordMessages(hasType(Message.FeedResultChunk.class));
+    List<Envelope> chunks = recordMessages(carriesChunkOf(FeedPage.class));
 
     assertThat(awaitRecords(getReplica(LONDON_1).readFeed(largeIndex, 1, 1)))
         .map(AppliedEntry::entry)
@@ -144,19 +156,21 @@ class LargeResultTest extends Scenario {
   void concurrentReadsTransferEachRecordOnceAndOneAtATime() {
     largeRecordCount = 3;
     startClusterWithGap();
-    List<Envelope> requests = recordMessages(hasType(Message.FeedResultRequest.class));
+    List<Envelope> requests = recordMessages(fetches(FeedPage.class));
 
     assertConcurrentReadsSucceed(
         Stream.generate(() -> largeIndexes).limit(2).flatMap(List::stream).toList());
 
-    // The sender reads a record from disk again after each change of the index.
-    List<Message.FeedResultRequest> messages =
-        requests.stream().map(request -> (Message.FeedResultRequest) request.message()).toList();
+    List<Message.Fetch> messages =
+        requests.stream().map(request -> (Message.Fetch) request.message()).toList();
+    assertThat(messages)
+        .map(fetch -> List.of(fetch.object(), fetch.offset()))
+        .doesNotHaveDuplicates();
+    List<Message.Fetch> remainders = messages.stream().filter(fetch -> fetch.offset() > 0).toList();
     assertThat(
-            IntStream.range(1, messages.size())
-                .filter(i -> messages.get(i).index() != messages.get(i - 1).index()))
+            IntStream.range(1, remainders.size())
+                .filter(i -> !remainders.get(i).object().equals(remainders.get(i - 1).object())))
         .hasSize(largeRecordCount - 1);
-    assertThat(messages).doesNotHaveDuplicates();
   }
 
   @Test
@@ -232,12 +246,9 @@ class LargeResultTest extends Scenario {
       calls.forEach(this::awaitOk);
       cluster.runFor(ofMillis(50));
     }
-    network.dropMessages(hasType(Message.FeedExtentRequest.class));
+    network.dropMessages(fetches(FeedGap.class));
     network.dropMessages(
-        hasType(
-            Message.FeedReadReply.class,
-            reply ->
-                reply.records().stream().anyMatch(r -> r.result().length > FRAME_LIMIT_BYTES)));
+        hasType(Message.Chunk.class, chunk -> chunk.data().length > FRAME_LIMIT_BYTES));
     getReplica(LONDON_1).wipeDisk();
     getReplica(LONDON_1).startProcess();
     cluster.awaitCondition(

@@ -5,6 +5,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.simulator.cluster.Envelope;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,18 @@ final class Messages {
 
   static <T extends Message> Predicate<Envelope> hasType(Class<T> type, Predicate<T> condition) {
     return hasType(type).and(envelope -> condition.test(type.cast(envelope.message())));
+  }
+
+  static Predicate<Envelope> offers(Class<? extends TransferObject> type) {
+    return hasType(Message.Offer.class, offer -> type.isInstance(offer.object()));
+  }
+
+  static Predicate<Envelope> fetches(Class<? extends TransferObject> type) {
+    return hasType(Message.Fetch.class, fetch -> type.isInstance(fetch.object()));
+  }
+
+  static Predicate<Envelope> carriesChunkOf(Class<? extends TransferObject> type) {
+    return hasType(Message.Chunk.class, chunk -> type.isInstance(chunk.object()));
   }
 
   static Predicate<Envelope> carriesEntry(Predicate<LogEntry> condition) {

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.simulator.scenario.Messages.fetches;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.core.model.disk.DiskRequest;
-import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.StateUnit;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
@@ -141,7 +142,7 @@ class PagedStateTest extends Scenario {
   void replicaIsRebuiltIfThePeersHaveOnlyALaterVersion() {
     startWithOldEvent();
     corruptOldEvent(LONDON_1);
-    network.dropMessages(envelope -> envelope.message() instanceof Message.UnitChunkRequest);
+    network.dropMessages(fetches(StateUnit.class));
     awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
     saveSnapshots();
     assertThat(getReplica(LONDON_1).isRunning()).isTrue();

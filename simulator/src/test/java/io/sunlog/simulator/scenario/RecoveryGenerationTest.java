@@ -2,11 +2,12 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.log.Payload;
-import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.FeedPart;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
@@ -119,7 +120,7 @@ class RecoveryGenerationTest extends Scenario {
     startCluster();
     replaceDisks(TOKYO_1, TOKYO_2, SEOUL);
     var recovery = prepareRecovery(LONDON_1, new Recover(true));
-    network.dropMessages(envelope -> envelope.message() instanceof Message.FeedChunk);
+    network.dropMessages(carriesChunkOf(FeedPart.class));
 
     assertThat(cluster.awaitCall(cluster.submitRequest(LONDON_1, recovery)).isOk()).isFalse();
 

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
-import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +12,7 @@ import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.LeaderLoss;
-import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.storage.Storage;
@@ -66,8 +66,7 @@ class RestoredClusterTest extends Scenario {
 
   @Test
   void formsAfterSlowTransferDuringWhichClientWrites() {
-    network.dropMessages(
-        isTo(getReplicasExcept(TOKYO_2)).and(hasType(Message.SnapshotChunk.class)));
+    network.dropMessages(isTo(getReplicasExcept(TOKYO_2)).and(carriesChunkOf(SnapshotFile.class)));
     awaitElection();
     session = cluster.awaitSession(TOKYO_2);
 
@@ -96,7 +95,7 @@ class RestoredClusterTest extends Scenario {
   @Test
   void noReplicaIsReadyWhileWritesWaitForAnElectionQuorum() {
     network.dropMessages(
-        isTo(LONDON_2, VIRGINIA_1, VIRGINIA_2).and(hasType(Message.SnapshotChunk.class)));
+        isTo(LONDON_2, VIRGINIA_1, VIRGINIA_2).and(carriesChunkOf(SnapshotFile.class)));
     awaitElection();
     cluster.runFor(ofSeconds(10));
 
@@ -145,7 +144,7 @@ class RestoredClusterTest extends Scenario {
   private void assertLogTimeOmitsTransfersTo(int... slowReplicas) {
     applyToReplicas(SimulatedReplica::killProcess, getReplicasExcept(TOKYO_1));
     cluster.runFor(ofSeconds(30));
-    network.dropMessages(isTo(slowReplicas).and(hasType(Message.SnapshotChunk.class)));
+    network.dropMessages(isTo(slowReplicas).and(carriesChunkOf(SnapshotFile.class)));
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
     awaitElection();
     cluster.runFor(ofSeconds(30));
@@ -175,7 +174,7 @@ class RestoredClusterTest extends Scenario {
   @Test
   void formsAgainIfLeaderCrashesBeforeElectionQuorumHasJoined() {
     network.dropMessages(
-        isTo(LONDON_2, VIRGINIA_1, VIRGINIA_2).and(hasType(Message.SnapshotChunk.class)));
+        isTo(LONDON_2, VIRGINIA_1, VIRGINIA_2).and(carriesChunkOf(SnapshotFile.class)));
     awaitElection();
     cluster.runFor(ofSeconds(3));
     session = cluster.awaitSession(TOKYO_2);
@@ -191,8 +190,7 @@ class RestoredClusterTest extends Scenario {
 
   @Test
   void clientIdFromBeforeTheFirstCommitIsValid() {
-    network.dropMessages(
-        isTo(getReplicasExcept(TOKYO_2)).and(hasType(Message.SnapshotChunk.class)));
+    network.dropMessages(isTo(getReplicasExcept(TOKYO_2)).and(carriesChunkOf(SnapshotFile.class)));
     awaitElection();
     session = cluster.awaitSession(TOKYO_2);
     network.releaseAllRules();

@@ -1,7 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
-import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -14,7 +14,8 @@ import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Lane;
-import io.sunlog.core.model.message.Message.FeedExtentRequest;
+import io.sunlog.core.model.message.Message.Fetch;
+import io.sunlog.core.model.message.TransferObject.FeedGap;
 import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
@@ -100,7 +101,7 @@ class RetentionTest extends Scenario {
   void smallReplicasKeepTheirLimitAndReadThroughALargeOne() throws IOException {
     builder.setFeedRetentionBytes(replica -> replica == SEOUL ? LARGE_BYTES : SMALL_BYTES);
     startClusterWithSale();
-    List<?> fetches = recordMessages(hasType(FeedExtentRequest.class));
+    List<?> fetches = recordMessages(fetches(FeedGap.class));
     appendRecords(256);
     cluster.runFor(ofSeconds(10));
 
@@ -125,7 +126,7 @@ class RetentionTest extends Scenario {
     assertThat(getCoverage(SEOUL).isComplete()).isTrue();
     assertThat(getCoverage(SEOUL).getGaps().containsIndex(saleIndex)).isTrue();
 
-    List<?> fetches = recordMessages(hasType(FeedExtentRequest.class));
+    List<?> fetches = recordMessages(fetches(FeedGap.class));
     cluster.runFor(ofSeconds(10));
 
     assertThat(fetches).isEmpty();
@@ -182,7 +183,7 @@ class RetentionTest extends Scenario {
   void replicaThatCannotFetchItsFeedDoesNotDelayTheRetention() {
     startClusterWithSale();
     appendRecords(128);
-    network.dropMessages(hasType(FeedExtentRequest.class).and(isFrom(SEOUL)));
+    network.dropMessages(fetches(FeedGap.class).and(isFrom(SEOUL)));
     getReplica(SEOUL).wipeDisk();
     getReplica(SEOUL).startProcess();
     cluster.runFor(ofSeconds(5));
@@ -319,7 +320,8 @@ class RetentionTest extends Scenario {
     Rule delay =
         network.dropMessages(
             envelope ->
-                envelope.message() instanceof FeedExtentRequest(IndexSet.Range gap)
+                envelope.message() instanceof Fetch fetch
+                    && fetch.object() instanceof FeedGap(IndexSet.Range gap)
                     && gap.first() <= saleIndex);
     applyToReplicas(SimulatedReplica::startProcess, lost);
     cluster.runFor(ofSeconds(5));

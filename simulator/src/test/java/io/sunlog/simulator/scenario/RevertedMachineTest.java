@@ -16,6 +16,7 @@ import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
@@ -151,8 +152,8 @@ class RevertedMachineTest extends GrantScenario {
     assertInstalledSnapshotsExposeFork(
         true,
         message ->
-            message instanceof Message.SnapshotOffer offer
-                ? new Message.SnapshotOffer(offer.term(), offer.snapshot(), null)
+            message instanceof Message.Offer(SnapshotFile file)
+                ? new Message.Offer(new SnapshotFile(file.term(), file.snapshot(), null))
                 : message);
   }
 

@@ -3,11 +3,11 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.INDEX_RANGE_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
-import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.stream.IntStream;
@@ -53,7 +53,7 @@ class SlowRecoveryTest extends Scenario {
     applyToReplicas(SimulatedReplica::wipeDisk, lostReplicas);
     applyToReplicas(SimulatedReplica::startProcess, lostReplicas);
     cluster.runFor(ofSeconds(5));
-    network.dropMessages(hasType(Message.SnapshotChunk.class));
+    network.dropMessages(carriesChunkOf(SnapshotFile.class));
     cluster.submitRequest(LONDON_1, new Recover(true));
     return cluster.awaitEvent(INDEX_RANGE_STARTED).replica();
   }

@@ -8,9 +8,12 @@ import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
+import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
+import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Messages.offers;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,11 +21,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message.Append;
+import io.sunlog.core.model.message.Message.Chunk;
 import io.sunlog.core.model.message.Message.FastVote;
-import io.sunlog.core.model.message.Message.SnapshotChunk;
-import io.sunlog.core.model.message.Message.SnapshotChunkRequest;
-import io.sunlog.core.model.message.Message.SnapshotOffer;
 import io.sunlog.core.model.message.Message.VoteRequest;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
@@ -52,7 +54,7 @@ class SnapshotTest extends Scenario {
     startRecordLoad(TOKYO_1, ofMillis(25), 1000);
     awaitSnapshots(TOKYO_1, 6);
 
-    Rule requests = network.holdMessages(hasType(SnapshotChunkRequest.class));
+    Rule requests = network.holdMessages(fetches(SnapshotFile.class));
     getReplica(FRANKFURT_1).startProcess();
     cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
     awaitSnapshots(FRANKFURT_2, (int) countSnapshots(FRANKFURT_2) + 2);
@@ -96,7 +98,7 @@ class SnapshotTest extends Scenario {
     cluster.runFor(ofMillis(500));
     assertThat(cluster.getStatus(TOKYO_1).quorums().replicationQuorum()).isEqualTo(7);
 
-    Rule chunks = network.holdMessages(hasType(SnapshotChunk.class));
+    Rule chunks = network.holdMessages(carriesChunkOf(SnapshotFile.class));
     network.healAllLinks();
     disableTwoVoters.run();
     cluster.runFor(ofMillis(2500));
@@ -117,13 +119,13 @@ class SnapshotTest extends Scenario {
     getReplica(FRANKFURT_1).killProcess();
     startRecordLoad(TOKYO_1, ofMillis(25), 1000);
     awaitSnapshots(TOKYO_1, 6);
-    network.dropMessages(hasType(SnapshotChunk.class));
+    network.dropMessages(carriesChunkOf(SnapshotFile.class));
     for (int peer : getReplicasExcept(TOKYO_1, FRANKFURT_1)) {
       network.cutLink(FRANKFURT_1, peer);
     }
     getReplica(FRANKFURT_1).startProcess();
     cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
-    network.dropMessages(hasType(SnapshotOffer.class));
+    network.dropMessages(offers(SnapshotFile.class));
     awaitSnapshots(TOKYO_1, (int) countSnapshots(TOKYO_1) + 1);
     stopLoad();
 
@@ -140,8 +142,7 @@ class SnapshotTest extends Scenario {
       sender.getFileSystem().flipBit(name, 64, 0);
     }
     pollUntil("the sender to stop", () -> !sender.isRunning());
-    List<Envelope> requests =
-        recordMessages(isTo(TOKYO_1).and(hasType(SnapshotChunkRequest.class)));
+    List<Envelope> requests = recordMessages(isTo(TOKYO_1).and(fetches(SnapshotFile.class)));
     sender.startProcess();
     cluster.runFor(ofSeconds(5));
 
@@ -172,8 +173,10 @@ class SnapshotTest extends Scenario {
     List<Envelope> lastChunks =
         recordMessages(
             hasType(
-                SnapshotChunk.class,
-                chunk -> chunk.offset() + chunk.data().length == chunk.snapshot().sizeBytes()));
+                Chunk.class,
+                chunk ->
+                    chunk.object() instanceof SnapshotFile
+                        && chunk.offset() + chunk.data().length == chunk.sizeBytes()));
     network.healAllLinks();
     cluster.awaitCondition("the last chunk", () -> !lastChunks.isEmpty());
 
@@ -189,11 +192,11 @@ class SnapshotTest extends Scenario {
   @Test
   void lateOlderSnapshotDoesNotMoveStateBackwards() {
     divergeOldLeader();
-    List<Envelope> offers = recordMessages(hasType(SnapshotOffer.class));
+    List<Envelope> offers = recordMessages(offers(SnapshotFile.class));
     Rule olderSnapshot =
         network.holdMessages(
-            hasType(SnapshotOffer.class)
-                .or(hasType(SnapshotChunk.class))
+            offers(SnapshotFile.class)
+                .or(carriesChunkOf(SnapshotFile.class))
                 .and(envelope -> envelope.sender() == offers.getFirst().sender()));
     network.healAllLinks();
     startRecordLoad(LONDON_1, ofMillis(50), 2000);

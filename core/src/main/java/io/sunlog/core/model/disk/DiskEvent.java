@@ -23,8 +23,13 @@ public sealed interface DiskEvent {
   /** {@code changedBytes} is the size of the parts that the previous snapshot did not have. */
   record SnapshotSaved(SnapshotDescriptor snapshot, long changedBytes) implements DiskEvent {}
 
-  /** Has empty {@code data} if the snapshot has been deleted. */
-  record ChunkRead(DiskRequest.ReadSnapshotChunk request, byte[] data) implements DiskEvent {}
+  /** {@code reply} is null if the object has been deleted or is unreadable. */
+  record ChunkRead(DiskRequest.ReadChunk request, Message.@Nullable TransferMessage reply)
+      implements DiskEvent {}
+
+  /** The chunks of the incoming snapshot may omit the {@code storedOffsets}. */
+  record SnapshotResumed(DiskRequest.ResumeSnapshot request, List<IndexSet.Range> storedOffsets)
+      implements DiskEvent {}
 
   record ChunkWritten(int sizeBytes) implements DiskEvent {}
 
@@ -34,9 +39,6 @@ public sealed interface DiskEvent {
   record UnitsLoaded(DiskRequest.LoadUnits request, @Nullable String failure)
       implements DiskEvent {}
 
-  /** Has empty {@code data} if the bytes are unreadable. */
-  record UnitChunkRead(DiskRequest.ReadUnitChunk request, byte[] data) implements DiskEvent {}
-
   /** If the chunks were not {@code valid}, the unit is still damaged. */
   record UnitRepaired(boolean valid) implements DiskEvent {}
 
@@ -45,8 +47,6 @@ public sealed interface DiskEvent {
 
   /** The completion of a {@link DiskRequest.HistoryRequest}. */
   sealed interface HistoryEvent extends DiskEvent {}
-
-  record FeedServed(DiskRequest.ServeFeed request, Message reply) implements HistoryEvent {}
 
   record FeedChunkWritten(int sizeBytes) implements HistoryEvent {}
 

@@ -8,6 +8,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StoredBytes;
@@ -42,12 +43,19 @@ public sealed interface DiskRequest {
       case AppendFeed _, SkipFeed _ -> Queue.FEED;
       case HistoryRequest _ -> Queue.HISTORY;
       case LoadUnits load -> load.forCommand() ? Queue.COMMAND_LOAD : Queue.QUERY_LOAD;
-      case ReadUnitChunk _, RepairUnit _ -> Queue.QUERY_LOAD;
+      case RepairUnit _ -> Queue.QUERY_LOAD;
       case RejectSnapshot _ -> Queue.COMMAND_LOAD;
-      case ReadEntries _, ReadSnapshotChunk _ -> Queue.READ;
+      case ReadEntries _ -> Queue.READ;
+      case ReadChunk read ->
+          switch (read.fetch().object()) {
+            case TransferObject.SnapshotFile _, TransferObject.SnapshotLayout _ -> Queue.READ;
+            case TransferObject.StateUnit _ -> Queue.QUERY_LOAD;
+            default -> Queue.HISTORY;
+          };
       case SaveSnapshot _,
-          DigestSnapshot _,
           WriteSnapshotChunk _,
+          ResumeSnapshot _,
+          DigestSnapshot _,
           InstallSnapshot _,
           DeleteSnapshots _ ->
           Queue.SNAPSHOT;
@@ -125,15 +133,28 @@ public sealed interface DiskRequest {
    */
   record SaveSnapshot(LogPosition position, Snapshot content) implements DiskRequest {}
 
-  /** Reads part of a snapshot file for {@code follower}. Answers {@link DiskEvent.ChunkRead}. */
-  record ReadSnapshotChunk(int follower, SnapshotDescriptor snapshot, long offset, int maxBytes)
+  /**
+   * Reads the reply to the {@code fetch} of {@code peer}, and answers {@link DiskEvent.ChunkRead}.
+   * A feed page is read whole.
+   *
+   * @param unit the bytes of a fetched {@link TransferObject.StateUnit}, and otherwise null
+   */
+  record ReadChunk(int peer, Message.Fetch fetch, @Nullable StoredBytes unit)
       implements DiskRequest {}
 
   /**
-   * Appends to the one incoming snapshot file, which offset 0 truncates. Answers {@link
+   * Continues the incoming snapshot, or starts another at offset 0. Answers {@link
    * DiskEvent.ChunkWritten}.
    */
   record WriteSnapshotChunk(long offset, byte[] data) implements DiskRequest {}
+
+  /**
+   * Adds to the incoming snapshot what earlier transfers from {@code source} have left of it.
+   * Answers {@link DiskEvent.SnapshotResumed}.
+   *
+   * @param layout the snapshot's {@link TransferObject.SnapshotLayout}
+   */
+  record ResumeSnapshot(int source, byte[] layout) implements DiskRequest {}
 
   /**
    * Verifies the incoming file against {@code snapshot}, makes it a durable snapshot, and passes
@@ -158,10 +179,6 @@ public sealed interface DiskRequest {
   /** Answers {@link DiskEvent.SnapshotDigested}. */
   record DigestSnapshot(Snapshot snapshot) implements DiskRequest {}
 
-  /** Reads {@code bytes} for {@code peer}. Answers {@link DiskEvent.UnitChunkRead}. */
-  record ReadUnitChunk(int peer, Message.UnitChunkRequest message, StoredBytes bytes)
-      implements DiskRequest {}
-
   /**
    * Replaces a damaged {@code unit} with {@code chunks}. Answers {@link DiskEvent.UnitRepaired}.
    */
@@ -172,9 +189,6 @@ public sealed interface DiskRequest {
    * snapshot, and so finds the damage.
    */
   record RejectSnapshot(Pager pager, String unit) implements DiskRequest {}
-
-  /** Reads the reply to the {@code message} of {@code peer}. */
-  record ServeFeed(int peer, Message.FeedRequest message) implements HistoryRequest {}
 
   /** Appends to the one incoming feed file, which offset 0 truncates. */
   record WriteFeedChunk(FeedExtent extent, long offset, byte[] data) implements HistoryRequest {}

@@ -1,15 +1,11 @@
 package io.sunlog.core.model.message;
 
-import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.FeedCoverage;
-import io.sunlog.core.model.log.FeedExtent;
 import io.sunlog.core.model.log.Grant;
-import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
-import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -20,6 +16,7 @@ import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Message {
   default Lane getLane() {
     return switch (this) {
-      case SnapshotChunkRequest _, SnapshotChunk _, LogChunkRequest _, LogChunk _, FeedMessage _ ->
-          Lane.BULK;
+      // The checks of the sender of a proxied outcome do not depend on its size.
+      case Offer(TransferObject.ProxyResult _) -> Lane.DATA;
+      case TransferMessage _, LogChunk _, FeedMessage _ -> Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
       case TransferReport _ -> Lane.CONTROL;
       case ReleaseRequest _, Release _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, DigestMessage _ -> Lane.CONTROL;
-      case UnitChunkRequest _, UnitChunk _ -> Lane.BULK;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
       case LinkProbePadding _ -> Lane.BULK;
 
@@ -50,12 +47,6 @@ public sealed interface Message {
 
   /** A message about records that the requester's change feed lacks. */
   sealed interface FeedMessage extends Message {}
-
-  /** A feed message that the receiver's storage answers. */
-  sealed interface FeedRequest extends FeedMessage {
-    /** The most bytes that one request asks for. */
-    int MAX_BYTES = 8 << 20;
-  }
 
   /**
    * Every replica's periodic report to every other.
@@ -493,23 +484,6 @@ public sealed interface Message {
   }
 
   /**
-   * A part of a result that exceeds a message.
-   *
-   * @param result its outcome has the state machine's bytes from {@code offset}
-   */
-  record ProxyResultChunk(
-      @Wire.Fixed long requesterBootId,
-      long batchId,
-      long transferId,
-      int totalBytes,
-      int offset,
-      ProxyResults.Result result)
-      implements ProxyBatchMessage {}
-
-  /** Lets the proxy send one more {@link ProxyResultChunk}. */
-  record ProxyChunkAcknowledgement(long batchId, long transferId) implements ProxyBatchMessage {}
-
-  /**
    * Tells a follower that is far behind to fetch the committed entries from a peer of its choice.
    *
    * @param urgent whether commits wait for the follower
@@ -519,75 +493,55 @@ public sealed interface Message {
   /** Tells the leader that the sender has fetched all that its source had. */
   record CatchUpReply(long term, long commitIndex) implements Message {}
 
-  /**
-   * Asks for a {@link LogChunk} of about {@code maxBytes} at most.
-   *
-   * @param commitIndex the sender's, after which the receiver should keep its log
-   * @param initial whether the sender has fetched nothing yet, and so prefers a smaller snapshot
-   */
-  record LogChunkRequest(
-      long commitIndex,
-      long fromIndex,
-      long throughIndex,
-      @Wire.Range(min = 1) int maxBytes,
-      boolean initial)
-      implements Message {}
+  /** A message of a transfer, which the receiver of {@code object} paces. */
+  sealed interface TransferMessage extends Message {
+    TransferObject object();
+  }
+
+  /** Names an object that the receiver should fetch, in place of what it has asked for. */
+  record Offer(TransferObject object) implements TransferMessage {}
 
   /**
-   * The consecutive committed entries that start in the range requested from {@code fromIndex}, or
-   * none if the sender lacks the first.
+   * Asks for {@code length} offsets of {@code object}, in about {@code maxBytes} at most.
+   *
+   * @param neededOffset the first that the sender lacks, from which the receiver keeps the object
+   */
+  record Fetch(
+      TransferObject object,
+      @Wire.Range long offset,
+      @Wire.Range(min = 1) long length,
+      @Wire.Range(min = 1, max = Fetch.MAX_BYTES) int maxBytes,
+      @Wire.Range long neededOffset)
+      implements TransferMessage {
+    public static final int MAX_BYTES = 3 << 20;
+
+    /** Returns the answer for an object that is all in {@code content}. */
+    public Chunk createChunk(byte[] content) {
+      int start = (int) Math.min(offset, content.length);
+      int end = start + Math.min(maxBytes, content.length - start);
+      return new Chunk(object, offset, content.length, Arrays.copyOfRange(content, start, end));
+    }
+  }
+
+  /** Answers a {@link Fetch} for bytes. {@code sizeBytes} is the size of the whole object. */
+  record Chunk(
+      TransferObject object, @Wire.Range long offset, @Wire.Range long sizeBytes, byte[] data)
+      implements TransferMessage {}
+
+  /** Answers a {@link Fetch} for an object that the sender has deleted or cannot read. */
+  record Refusal(TransferObject object, long appliedIndex) implements TransferMessage {}
+
+  /**
+   * Answers a {@link Fetch} for entries from {@code fromIndex}, with those that start in its range.
    *
    * @param availableIndex the sender's last entry that is committed and durable
    */
   record LogChunk(long term, long fromIndex, List<LogEntry> entries, long availableIndex)
-      implements Message {}
-
-  /**
-   * Answers a {@link LogChunkRequest} for entries that {@code snapshot} replaces. {@code
-   * lastEntryDigest} is null if the sender does not know it.
-   */
-  record SnapshotOffer(
-      long term, SnapshotDescriptor snapshot, @Wire.Fixed @Nullable Long lastEntryDigest)
-      implements Message {}
-
-  record SnapshotChunkRequest(
-      SnapshotDescriptor snapshot, long offset, @Wire.Range(min = 1) int maxBytes)
-      implements Message {}
-
-  /** Has empty {@code data} if the snapshot has been deleted. */
-  record SnapshotChunk(SnapshotDescriptor snapshot, long offset, byte[] data) implements Message {}
-
-  /** Asks for the stored bytes of a paged state's unit from {@code offset} on, for a repair. */
-  record UnitChunkRequest(String name, long length, @Wire.Fixed long checksum, long offset)
-      implements Message {}
-
-  /** Has empty {@code data} if the sender cannot read that version of the unit. */
-  record UnitChunk(@Wire.Fixed long checksum, long offset, long appliedIndex, byte[] data)
-      implements Message {}
-
-  /** Asks for the extent within {@code gap} that ends at its last index. */
-  record FeedExtentRequest(IndexSet.Range gap) implements FeedRequest {}
-
-  /** Has a null {@code extent} if the sender no longer stores it. */
-  record FeedExtentReply(IndexSet.Range gap, @Nullable FeedExtent extent) implements FeedMessage {}
-
-  /** {@code offset} counts from the start of {@code extent}. */
-  record FeedChunkRequest(
-      FeedExtent extent,
-      @Wire.Range long offset,
-      @Wire.Range(min = 1, max = FeedRequest.MAX_BYTES) int maxBytes)
-      implements FeedRequest {}
-
-  /** Has empty {@code data} if the segment has been deleted. */
-  record FeedChunk(FeedExtent extent, @Wire.Range long offset, byte[] data)
-      implements FeedMessage {}
-
-  /** Asks for records on behalf of a client. */
-  record FeedReadRequest(
-      @Wire.Range(min = 1) long fromIndex,
-      @Wire.Range(min = 1) int maxCount,
-      @Wire.Range(min = 1, max = FeedRequest.MAX_BYTES) int maxBytes)
-      implements FeedRequest {}
+      implements Message {
+    public int computeSizeBytes() {
+      return entries.stream().mapToInt(entry -> entry.getEncoded().length).sum();
+    }
+  }
 
   /** Defers retention from {@code fromIndex} on, for a backup. */
   record FeedPin(@Wire.Range(min = 1) long fromIndex) implements FeedMessage {}
@@ -597,28 +551,4 @@ public sealed interface Message {
 
   /** The last committed entry that the sender has recorded of each requested term. */
   record TermEndsReply(List<LogPosition> termEnds) implements FeedMessage {}
-
-  /** Has no {@code records} if the sender does not store {@code fromIndex}. */
-  record FeedReadReply(@Wire.Range(min = 1) long fromIndex, List<AppliedEntry> records)
-      implements FeedMessage {}
-
-  /**
-   * Answers a {@link FeedReadRequest} whose first record needs several messages.
-   *
-   * @param checksum the CRC-32C of the encoded entry, followed by the result
-   */
-  record FeedRecordHeader(
-      LogPosition position,
-      AppliedEntry.Disposition disposition,
-      @Wire.Range(min = 1, max = LogEntry.MAX_ENCODED_BYTES) int entryBytes,
-      @Wire.Range(max = Integer.MAX_VALUE - LogEntry.MAX_ENCODED_BYTES) int resultBytes,
-      @Wire.Signed long checksum)
-      implements FeedMessage {}
-
-  /** Asks for a part of the record {@code index}: of its encoded entry, followed by its result. */
-  record FeedResultRequest(@Wire.Range(min = 1) long index, int offset) implements FeedRequest {}
-
-  /** Has empty {@code data} if the sender does not store {@code index}. */
-  record FeedResultChunk(@Wire.Range(min = 1) long index, int offset, byte[] data)
-      implements FeedMessage {}
 }
