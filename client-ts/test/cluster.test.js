@@ -6,8 +6,10 @@ import { createRange, waitForCluster, waitUntil } from './support.js';
 
 const SEAT_COUNT = 240;
 const WRITER_COUNT = 8;
+const INCREMENT_COUNT = 80;
+const KILL_COUNT = 8;
 
-test('writes, the feed and the seat stream continue through a SIGKILL of the leader', async (context) => {
+test('sales, conditional appends, the feed and the seat stream continue through a SIGKILL of the leader', async (context) => {
   const { replicas } = await waitForCluster();
   const { leader: leaderId } = await (await fetch(`${replicas[0].http}/v1/status`)).json();
   const leader = replicas.find(({ id }) => id === leaderId);
@@ -39,10 +41,33 @@ test('writes, the feed and the seat stream continue through a SIGKILL of the lea
   async function buySeats(buyer) {
     for (const _ of createRange(SEAT_COUNT / WRITER_COUNT)) {
       orderIds.push(getOrThrow(await client.createOrder({ event_id, buyer, count: 1 })).order_id);
-      if (orderIds.length === SEAT_COUNT / 3) process.kill(leader.pid, 'SIGKILL');
     }
   }
-  await Promise.all(createRange(WRITER_COUNT).map((writer) => buySeats(`buyer-${writer}`)));
+  // Each record is the counter's next value, so a lost update would repeat one.
+  const stream = 'counter';
+  const parseValue = ({ write }) => Number(atob(write.request.data));
+  let incrementCount = 0;
+  async function incrementCounter() {
+    let state = { value: 0, index: 0 };
+    for (let remaining = INCREMENT_COUNT / WRITER_COUNT; remaining > 0; ) {
+      const result = await client.appendRecord({ stream, expected_index: state.index, data: btoa(state.value + 1) });
+      if (result.reason === 'index_mismatch') {
+        const { entries } = getOrThrow(await client.readLog({ stream, from: result.last_index, limit: 1 }));
+        state = { value: parseValue(entries[0]), index: result.last_index };
+      } else {
+        state = { value: state.value + 1, index: getOrThrow(result).last_index };
+        remaining--;
+        if (++incrementCount === KILL_COUNT) {
+          assert.ok(orderIds.length < SEAT_COUNT, 'the sale is still running');
+          process.kill(leader.pid, 'SIGKILL');
+        }
+      }
+    }
+  }
+  await Promise.all(createRange(WRITER_COUNT).flatMap((writer) => [buySeats(`buyer-${writer}`), incrementCounter()]));
+
+  const { entries: records } = getOrThrow(await client.readLog({ stream, from: index }));
+  assert.deepEqual(records.map(parseValue), createRange(INCREMENT_COUNT).map((value) => value + 1));
 
   await waitUntil(() => fedOrderIds.length >= SEAT_COUNT && seats.getStates() === 's'.repeat(SEAT_COUNT));
   assert.deepEqual(fedOrderIds.toSorted(), orderIds.toSorted());

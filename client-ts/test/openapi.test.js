@@ -65,6 +65,12 @@ test('the responses of a sale conform to the document', async () => {
   await callAndValidate('getSeat', { ...event, seat: seats[0] });
   await callAndValidate('refundOrder', { ...ada, order_id, seats: [seats[0]] });
   await callAndValidate('exchangeSeats', { ...ada, order_id, returned_seats: [seats[1]], seats: [10] });
+  const transfer = await callAndValidate('transferOrder', { ...ada, order_id, to_buyer: 'ben', seats: [10] });
+  await callAndValidate('checkIn', { ...event, order_id: transfer.order_id, gate: 'north' });
+  await callAndValidate('setChannel', { ...event, name: 'fans', seats: [15, 16], code_required: true });
+  await callAndValidate('setAccessCodes', { ...event, channel: 'fans', codes: ['secret'] });
+  await callAndValidate('createOrder', { ...ada, count: 1, access_code: 'secret' });
+  for (const name of ['listChannels', 'listAccessCodes', 'listOrders']) await callAndValidate(name, event);
   await callAndValidate('createOrder', { ...ada, seats: [11] });
   await callAndValidate('createOrder', { ...ada, seats: [11] }, 'rejected');
   await callAndValidate('createOrder', ada, 'invalid');
@@ -75,6 +81,9 @@ test('the responses of a sale conform to the document', async () => {
   const { entries } = await callAndValidate('readLog', { from: index, event: event.event_id });
   assert.deepEqual(entries.flatMap(listAppliedWrites).map(({ result }) => result.seats), [[12], [13]]);
   await callAndValidate('appendRecord', { data: 'eA==' });
+  const append = { stream: 'conformance', expected_index: 0, data: 'eA==' };
+  const { last_index } = await callAndValidate('appendRecord', append);
+  assert.equal((await callAndValidate('appendRecord', append, 'rejected')).last_index, last_index);
   for (const name of ['getEvent', 'getSeatMap', 'getSeatRange']) await callAndValidate(name, event);
   await callAndValidate('getSeatRange', { ...event, max_staleness_ms: 60_000 });
   await callAndValidate('listEvents', { limit: 1 });

@@ -54,7 +54,7 @@ final class CrossEventRules {
   }
 
   private static boolean mayCreateItems(Request write) {
-    return write.hasSetChannel() || write.hasSetAccessCodes();
+    return write.hasAppendRecord() || write.hasSetChannel() || write.hasSetAccessCodes();
   }
 
   private static boolean isLimitedByBudget(Request write) {

@@ -5,6 +5,7 @@ import static io.sunlog.checker.Responses.createRejection;
 
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.AddedSections;
+import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.Category;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.ExpiryEntry;
@@ -43,6 +44,7 @@ public final class InventoryModel {
   private static final int MAX_MAP_ITEMS_PER_EVENT = 100_000;
 
   private final Map<String, EventModel> events = new HashMap<>();
+  private final StreamModel streams = new StreamModel();
   private final IntConsumer seatChangeListener;
   private int version = 1;
   private long totalSeatCount;
@@ -174,7 +176,7 @@ public final class InventoryModel {
 
   Response applyNormalizedWrite(long index, long logTimeMillis, Request write) {
     if (write.hasAppendRecord()) {
-      return createOk().build();
+      return appendRecord(index, write.getAppendRecord());
     }
     if (write.hasExecuteTransaction()) {
       return executeTransaction(index, logTimeMillis, Requests.listWrites(write));
@@ -255,6 +257,20 @@ public final class InventoryModel {
       result.setPurchasedOrder(rejection.getOrder());
     }
     return rejection.toBuilder().setTransactionResult(result).build();
+  }
+
+  StreamModel getStreams() {
+    return streams;
+  }
+
+  private Response appendRecord(long index, AppendRecordRequest append) {
+    if (append.getStream().isEmpty()) {
+      return createOk().build();
+    }
+    ModelledSize previous = streams.measureStream(append.getStream());
+    Response response = streams.appendRecord(index, append, isBudgetReached(0));
+    size = size.subtractSize(previous).addSize(streams.measureStream(append.getStream()));
+    return response;
   }
 
   private static long countValidSeats(List<Section> sections) {

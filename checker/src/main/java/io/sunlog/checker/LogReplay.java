@@ -37,6 +37,9 @@ final class LogReplay {
   /** In a partial feed, the events that the history created; no other event is replayed. */
   private final Set<String> ownEventIds = new HashSet<>();
 
+  /** In a partial feed, the streams whose state an entry has shown. */
+  private final Set<String> knownStreams = new HashSet<>();
+
   private @Nullable LogEntry nextEntry;
   private long appliedIndex;
   private long entryCount;
@@ -216,6 +219,13 @@ final class LogReplay {
       if (!isReplayed(body) || (!hasAllEvents && isBudgetRejection(write))) {
         applyOwnWrites(entry, body);
         return;
+      }
+    } else if (isPartial && !body.getAppendRecord().getStream().isEmpty()) {
+      if (knownStreams.add(body.getAppendRecord().getStream())) {
+        model.getStreams().inferState(body.getAppendRecord(), write.getResult());
+      }
+      if (write.getResult().getReason().equals(StreamModel.CAPACITY_REASON)) {
+        return; // The number of streams is unknown.
       }
     } else if (!isReplayed(eventId)) {
       return;

@@ -3,7 +3,7 @@ package io.sunlog.checker;
 /**
  * The sizes that the budget limits, or a change to them.
  *
- * @param indexBytes the size of the catalog and the schedules
+ * @param indexBytes the size of the catalog, the schedules and the streams
  */
 record ModelledSize(long totalBytes, long indexBytes) {
   static final ModelledSize ZERO = new ModelledSize(0, 0);

@@ -361,6 +361,38 @@ final class PlantedViolationTest {
     assertViolations(Kind.WRONG_RESULT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void rejectsTwoAppendsAtOneExpectedIndex(boolean isPartial) {
+    if (isPartial) {
+      executeRequest(createWrite("append_record {stream: 's'}"));
+      operations.clear();
+      feed.clear();
+    }
+    String append =
+        "append_record {stream: 's' expected_index: " + (isPartial ? server.getIndex() : 0) + "}";
+    assertThat(runRequest(createWrite(append), 10, 20).getReason()).isEmpty();
+    assertThat(runRequest(createWrite(append), 10, 20).getReason()).isEqualTo("index_mismatch");
+    assertViolations();
+
+    Request lostUpdate = createWrite(append);
+    Response.Builder accepted =
+        Responses.createOk().setIndex(executeRequest(lostUpdate).getIndex());
+    accepted.getStreamResultBuilder().setLastIndex(accepted.getIndex());
+    editLastEntry(entry -> entry.getWriteBuilder().setResult(accepted));
+    recordOperation(lostUpdate, accepted.build(), 10, 20);
+    assertViolations(Kind.WRONG_RESULT);
+  }
+
+  @Test
+  void rejectsNewStreamAtTheMemoryBudget() {
+    server.skipDuplicate(createSale(0), 0);
+    editLastEntry(entry -> entry.getMemoryBudgetBuilder().setInventoryBytes(3000));
+    runRequest(createWrite("append_record {stream: 's'}"), 10, 20);
+
+    assertViolations(Kind.WRONG_RESULT);
+  }
+
   @Test
   void rejectsBudgetRejectionBelowTheBudget() {
     Request sale = createSale(0);

@@ -57,8 +57,8 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--profile",
       paramLabel = "NAME",
       description =
-          "The mix of faults: standard (default), rollbacks, presales, stale-reads, scheduled-sales"
-              + " or transactions.")
+          "The mix of faults: standard (default), rollbacks, presales, stale-reads, streams,"
+              + " scheduled-sales or transactions.")
   private String profileName = "standard";
 
   @Option(
@@ -106,11 +106,12 @@ final class SimulateCommand implements Callable<Integer> {
       case "transactions" -> FaultProfile.TRANSACTIONS;
       case "presales" -> FaultProfile.PRESALES;
       case "scheduled-sales" -> FaultProfile.SCHEDULED_SALES;
+      case "streams" -> FaultProfile.STREAMS;
       default ->
           throw new ParameterException(
               spec.commandLine(),
-              "--profile must be standard, rollbacks, presales, stale-reads, scheduled-sales or"
-                  + " transactions, but is "
+              "--profile must be standard, rollbacks, presales, stale-reads, streams,"
+                  + " scheduled-sales or transactions, but is "
                   + profileName);
     };
   }

@@ -60,6 +60,7 @@ import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.SetAccessCodesRequest;
 import io.sunlog.api.v1.SetChannelRequest;
+import io.sunlog.api.v1.StreamResult;
 import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.api.v1.TransferResult;
@@ -265,6 +266,14 @@ public final class AsyncInventory {
   public CompletableFuture<Result<Empty>> appendRecord(ByteString data) {
     var request = AppendRecordRequest.newBuilder().setData(data);
     return execute(Request.newBuilder().setAppendRecord(request), AsyncInventory::readNoValue);
+  }
+
+  /**
+   * Appends a record to the request's {@code stream}. After the rejection {@code index_mismatch},
+   * {@code response().getStreamResult()} has the stream's last index.
+   */
+  public CompletableFuture<Result<StreamResult>> appendRecord(AppendRecordRequest request) {
+    return execute(Request.newBuilder().setAppendRecord(request), Response::getStreamResult);
   }
 
   /** Reads the state of a seat. */

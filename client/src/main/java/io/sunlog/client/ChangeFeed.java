@@ -222,7 +222,7 @@ public final class ChangeFeed implements AutoCloseable {
    */
   private void acceptPage(Endpoint endpoint, Response response) {
     LogPage page = response.getLogPage();
-    boolean filtered = !request.getEvent().isEmpty();
+    boolean filtered = !request.getEvent().isEmpty() || !request.getStream().isEmpty();
     long expectedIndex = nextIndex;
     for (LogEntry entry : page.getEntriesList()) {
       if (entry.hasRecovery() && entry.getRecovery().getLastKeptIndex() + 1 == expectedIndex) {

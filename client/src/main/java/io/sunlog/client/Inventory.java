@@ -6,6 +6,7 @@ import io.sunlog.api.v1.AccessCodePage;
 import io.sunlog.api.v1.AccessCodesResult;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.AddedSections;
+import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.BlockResult;
 import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.ChannelList;
@@ -43,6 +44,7 @@ import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.SetAccessCodesRequest;
 import io.sunlog.api.v1.SetChannelRequest;
+import io.sunlog.api.v1.StreamResult;
 import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.api.v1.TransferResult;
@@ -183,6 +185,14 @@ public final class Inventory {
   /** Appends an opaque record to the history. */
   public Result<Empty> appendRecord(ByteString data) {
     return client.waitForResult(() -> operations.appendRecord(data));
+  }
+
+  /**
+   * Appends a record to the request's {@code stream}. After the rejection {@code index_mismatch},
+   * {@code response().getStreamResult()} has the stream's last index.
+   */
+  public Result<StreamResult> appendRecord(AppendRecordRequest request) {
+    return client.waitForResult(() -> operations.appendRecord(request));
   }
 
   /** Reads the state of a seat. */

@@ -34,6 +34,9 @@ public final class SunlogException extends RuntimeException {
     if (response.getTransactionResult().hasFailedWrite()) {
       message = "failed_write is " + response.getTransactionResult().getFailedWrite();
     }
+    if (response.hasStreamResult()) {
+      message = "last_index is " + response.getStreamResult().getLastIndex();
+    }
     return outcome + ": " + response.getReason() + (message.isEmpty() ? "" : ": " + message);
   }
 }

@@ -401,6 +401,28 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * A record of a named stream.
+   *
+   * @param expectedIndex null to append whatever the stream's last index is
+   */
+  record AppendToStream(
+      String stream, @Nullable Long expectedIndex, boolean deletesStream, byte[] data)
+      implements Command {
+    public AppendToStream {
+      Limits.checkEventId("stream", stream);
+      if (expectedIndex != null) {
+        Limits.checkRange("expected_index", expectedIndex, 0, Long.MAX_VALUE);
+      }
+      Limits.checkRange("the length of data", data.length, 0, Limits.MAX_RECORD_BYTES);
+    }
+
+    /** Returns the key of {@code stream} in the change feed's index. It is no valid event id. */
+    public static String formatFeedKey(String stream) {
+      return "/" + stream;
+    }
+  }
+
   /** An opaque record, with no effect on the inventory. */
   record AppendRecord(byte[] data) implements Command {
     public AppendRecord {

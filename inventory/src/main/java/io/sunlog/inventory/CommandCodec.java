@@ -62,6 +62,7 @@ public final class CommandCodec {
   private static final int UPDATE_EVENT = 24;
   private static final int SET_ON_SALE_AS_SCHEDULED = 25;
   private static final int TRANSACTION = 26;
+  private static final int APPEND_TO_STREAM = 56;
 
   // The types of inventory version 3 for channels and tickets.
   static final int CREATE_HOLD_IN_CHANNEL = 36;
@@ -170,6 +171,7 @@ public final class CommandCodec {
           case CancelEvent cancel -> startCommand(CANCEL_EVENT, cancel);
           case ExpireHolds expire -> startCommand(EXPIRE_HOLDS, expire).writeIds(expire.holdIds());
           case Command.Transaction transaction -> writeTransaction(transaction);
+          case Command.AppendToStream append -> writeAppend(append);
           case AppendRecord append ->
               ByteWriter.startMessage(APPEND_RECORD).writeText("").writeBytes(append.data());
         };
@@ -213,6 +215,12 @@ public final class CommandCodec {
           case REFUND_ORDER -> new RefundOrder(eventId, reader.readText(), reader.readNumber());
           case EXPIRE_HOLDS -> new ExpireHolds(eventId, reader.readIds());
           case TRANSACTION -> readTransaction(eventId, reader);
+          case APPEND_TO_STREAM ->
+              new Command.AppendToStream(
+                  readStreamName(eventId, reader),
+                  reader.readBoolean() ? reader.readNumber() : null,
+                  reader.readBoolean(),
+                  reader.readBytes());
           case APPEND_RECORD -> new AppendRecord(reader.readBytes());
           case CREATE_MAPPED_EVENT ->
               new CreateEvent(
@@ -298,6 +306,18 @@ public final class CommandCodec {
     return writes.stream().map(CommandCodec::readEventId).distinct().toList();
   }
 
+  /** Returns the ids of the events that {@code command} names, or the key of its stream. */
+  static List<String> listFeedKeys(byte[] command) {
+    ByteReader reader = new ByteReader();
+    try {
+      return reader.startMessage(command) == APPEND_TO_STREAM
+          ? List.of(Command.AppendToStream.formatFeedKey(readStreamName(reader.readText(), reader)))
+          : listEventIds(command);
+    } catch (IllegalArgumentException malformed) {
+      return List.of();
+    }
+  }
+
   /** Returns the event id in the header of a command or query, which is empty without one. */
   static String readEventId(byte[] message) {
     ByteReader reader = new ByteReader();
@@ -339,6 +359,18 @@ public final class CommandCodec {
     return writes;
   }
 
+  private static ByteWriter writeAppend(Command.AppendToStream append) {
+    ByteWriter writer =
+        ByteWriter.startMessage(APPEND_TO_STREAM).writeText("").writeText(append.stream());
+    writeOptionalNumber(writer, append.expectedIndex());
+    return writer.writeBoolean(append.deletesStream()).writeBytes(append.data());
+  }
+
+  private static String readStreamName(String eventId, ByteReader reader) {
+    Limits.checkRange("the length of a record's event id", eventId.length(), 0, 0);
+    return reader.readText();
+  }
+
   private static ByteWriter writeCreation(CreateEvent create) {
     boolean scheduled = !create.times().equals(SaleTimes.NONE);
     ByteWriter writer =
@@ -351,18 +383,18 @@ public final class CommandCodec {
 
   private static ByteWriter writeUpdate(UpdateEvent update) {
     ByteWriter writer = startCommand(UPDATE_EVENT, update);
-    writeOptionalTime(writer, update.opensAtMillis());
-    writeOptionalTime(writer, update.closesAtMillis());
+    writeOptionalNumber(writer, update.opensAtMillis());
+    writeOptionalNumber(writer, update.closesAtMillis());
     String region = update.region();
     return region == null
         ? writer.writeBoolean(false)
         : writer.writeBoolean(true).writeText(region);
   }
 
-  private static void writeOptionalTime(ByteWriter writer, @Nullable Long timeMillis) {
-    writer.writeBoolean(timeMillis != null);
-    if (timeMillis != null) {
-      writer.writeNumber(timeMillis);
+  private static void writeOptionalNumber(ByteWriter writer, @Nullable Long number) {
+    writer.writeBoolean(number != null);
+    if (number != null) {
+      writer.writeNumber(number);
     }
   }
 

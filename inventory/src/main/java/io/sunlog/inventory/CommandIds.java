@@ -52,6 +52,7 @@ final class CommandIds {
           Command.CreateOrder _,
           // Only releases without transactions wrote entries that are renumbered.
           Command.Transaction _,
+          Command.AppendToStream _,
           Command.AppendRecord _ ->
           command;
     };

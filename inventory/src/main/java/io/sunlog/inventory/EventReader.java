@@ -66,13 +66,13 @@ final class EventReader {
             });
   }
 
-  /** Returns false after consuming the part {@link SnapshotPart#END}, if that is the next. */
+  /** Returns false after consuming the kind {@link SnapshotPart#END}, if that is the next. */
   boolean hasNextEvent() throws IOException {
     if (peekKind() != SnapshotPart.END) {
       return true;
     }
     SnapshotPart.readKind(input);
-    Limits.checkRange("the last part's length", input.readInt(), 0, 0);
+
     return false;
   }
 

@@ -166,7 +166,7 @@ final class EventStore {
   /** Starts from a stored snapshot, whose events have been added to the totals. */
   synchronized void openCatalog(List<CatalogPage> pages, StoredBytes events, boolean outdated) {
     setCatalog(pages, events);
-    evictedBytes = totals.getModelledBytes();
+    evictedBytes = totals.getEventBytes();
     paging = true;
     snapshotNeeded = outdated;
   }
@@ -222,7 +222,7 @@ final class EventStore {
 
   /** Other threads than the owner get an estimate. */
   long getResidentBytes() {
-    return totals.getModelledBytes() - evictedBytes + totals.getIndexBytes();
+    return totals.getEventBytes() - evictedBytes + totals.getIndexBytes();
   }
 
   boolean hasRoom() {

@@ -1,8 +1,12 @@
 package io.sunlog.inventory;
 
-/** Sums over all events, resident or not. Only the thread that applies commands changes them. */
+/**
+ * Sums over all events, resident or not, and the streams, which count in the same sizes. Only the
+ * thread that applies commands changes them.
+ */
 final class EventTotals {
   private final SaleTimetable timetable = new SaleTimetable();
+  private final StreamTable streams = new StreamTable();
   private int eventCount;
   private long seatCount;
   private long modelledBytes;
@@ -41,12 +45,26 @@ final class EventTotals {
     return seatCount;
   }
 
+  StreamTable getStreams() {
+    return streams;
+  }
+
   long getModelledBytes() {
+    return modelledBytes + streams.getModelledBytes();
+  }
+
+  /** Returns the part of the modelled size that can be evicted. */
+  long getEventBytes() {
     return modelledBytes;
   }
 
-  /** Returns the modelled size of the catalog and the schedules, which are never evicted. */
+  /**
+   * Returns the modelled size of the catalog, the schedules and the streams, which are never
+   * evicted.
+   */
   long getIndexBytes() {
-    return indexBytes + (long) MemoryModel.SCHEDULED_SALE_BYTES * timetable.getEventCount();
+    return indexBytes
+        + streams.getModelledBytes()
+        + (long) MemoryModel.SCHEDULED_SALE_BYTES * timetable.getEventCount();
   }
 }

@@ -86,6 +86,8 @@ public final class Inventory implements StateMachine {
         ResultCodec.encodeResult(
             switch (decoded) {
               case AppendRecord _ -> new Done();
+              case Command.AppendToStream append ->
+                  totals.getStreams().appendRecord(index, append, isBelowBudget(0));
               case Transaction transaction -> applyTransaction(index, logTimeMillis, transaction);
               case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
             });

@@ -12,9 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An inventory's snapshot: a header, the events' parts by ascending id, {@link SnapshotPart#END},
- * the events' {@link EventEntry} records, and those records' length. It merges the changed events
- * into the stored snapshot, and refers to the others as ranges of that.
+ * An inventory's snapshot: a header, the events' parts by ascending id, {@link SnapshotPart#END}
+ * with the streams, the events' {@link EventEntry} records, and those records' length. It merges
+ * the changed events into the stored snapshot, and refers to the others as ranges of that.
  */
 final class InventoryCapture implements PagedSnapshot {
   /** Version 3 adds to version 2, and version 4 adds the records and their length. */
@@ -31,6 +31,7 @@ final class InventoryCapture implements PagedSnapshot {
   private final long appliedIndex;
   private final Catalog previous;
   private final List<Change> changes;
+  private final StreamTable.Capture streams;
 
   // The first call of getParts fills these.
   private final List<Snapshot> parts = new ArrayList<>();
@@ -51,6 +52,7 @@ final class InventoryCapture implements PagedSnapshot {
     this.appliedIndex = appliedIndex;
     this.previous = previous;
     this.changes = changes;
+    streams = store.getTotals().getStreams().captureStreams();
   }
 
   @Override
@@ -70,7 +72,7 @@ final class InventoryCapture implements PagedSnapshot {
             output.writeLong(index);
           });
       mergeChanges();
-      parts.add(output -> SnapshotPart.END.writePart(output, new byte[0]));
+      streams.addPartsTo(parts);
       parts.addAll(pages);
       long catalogBytes = countCatalogBytes();
       parts.add(output -> output.writeLong(catalogBytes));
@@ -81,7 +83,8 @@ final class InventoryCapture implements PagedSnapshot {
   @Override
   public synchronized void markSaved(StoredBytes content) {
     long eventBytes = pages.stream().mapToLong(CatalogPage::getEventBytes).sum();
-    long endOffset = content.getLength() - Long.BYTES - countCatalogBytes() - END_BYTES;
+    long endOffset =
+        content.getLength() - Long.BYTES - countCatalogBytes() - streams.bodyBytes() - END_BYTES;
     store.switchCatalog(
         captureNumber,
         previous,

@@ -32,7 +32,7 @@ public final class InventoryFactory implements PagedStateMachineFactory, FeedKey
 
   @Override
   public List<String> listFeedKeys(byte[] command) {
-    return CommandCodec.listEventIds(command);
+    return CommandCodec.listFeedKeys(command);
   }
 
   @Override

@@ -43,7 +43,10 @@ final class InventoryReader {
     runParser(reader -> reader.scanSnapshot(input, reader::dropEvent));
   }
 
-  /** Reads only the catalog and the holds, or all of a {@code content} that has no catalog. */
+  /**
+   * Reads only the catalog, the holds and the streams, or all of a {@code content} that has no
+   * catalog.
+   */
   static Inventory openSnapshot(StoredBytes content) throws IOException {
     return runParser(reader -> reader.openCatalog(content));
   }
@@ -103,9 +106,19 @@ final class InventoryReader {
       store.getTotals().addEvent(entry.summary(), 1);
     }
     CatalogPage.addPages(unpagedEntries, pages);
-    long expectedBytes =
-        endOffset - length - InventoryCapture.END_BYTES - InventoryCapture.HEADER_BYTES;
-    Limits.checkRange("the events' length", eventBytes, expectedBytes, expectedBytes);
+    readStreams(content, InventoryCapture.HEADER_BYTES + eventBytes, endOffset - length);
+  }
+
+  private void readStreams(StoredBytes content, long offset, long endOffset) throws IOException {
+    Limits.checkRange("the events' end", offset, 0, endOffset - InventoryCapture.END_BYTES);
+    try (DataInputStream input = openRange(content, offset, endOffset - offset)) {
+      if (SnapshotPart.readKind(input) != SnapshotPart.END) {
+        throw new IllegalArgumentException("the events do not end at offset " + offset);
+      }
+      long expectedBytes = endOffset - offset - InventoryCapture.END_BYTES;
+      long bodyBytes = store.getTotals().getStreams().restoreStreams(input);
+      Limits.checkRange("the streams' length", bodyBytes, expectedBytes, expectedBytes);
+    }
   }
 
   private void scheduleHolds(EventEntry entry, StoredBytes content) throws IOException {
@@ -140,6 +153,7 @@ final class InventoryReader {
       Limits.checkRange(
           "the seat count", store.getTotals().getSeatCount(), 0, Limits.MAX_TOTAL_SEATS);
     }
+    store.getTotals().getStreams().restoreStreams(input);
     CatalogPage.addPages(unpagedEntries, pages);
     if (version >= FIRST_CATALOG_VERSION) {
       verifyCatalog(input);

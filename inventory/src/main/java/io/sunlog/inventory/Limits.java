@@ -26,6 +26,7 @@ public final class Limits {
   public static final int MAX_TEXT_BYTES = 256;
   public static final int MAX_TTL_SECONDS = 86_400;
   public static final int MAX_RECORD_BYTES = 65_536;
+  public static final int MAX_STREAMS = 1_000_000;
   public static final int MAX_RANGE_SEATS = 100_000;
   public static final int MAX_PAGE_ITEMS = 1000;
   public static final int MAX_PAGE_SEATS = 100_000;

@@ -21,6 +21,9 @@ final class MemoryModel {
   /** An event with a pending opening or closing, in the {@link SaleTimetable}. */
   static final int SCHEDULED_SALE_BYTES = 320;
 
+  /** For each stream, beyond its name. It covers a page that holds no other. */
+  static final int STREAM_BYTES = 200;
+
   /** For each seat of a hold or order that has a seat with an access code or a check-in. */
   static final int TICKET_STATE_BYTES = 3;
 

@@ -32,7 +32,8 @@ public enum Rejection {
   CODE_NOT_FOUND(35),
   CODE_REQUIRED(36),
   CODE_EXHAUSTED(37),
-  ALREADY_CHECKED_IN(38);
+  ALREADY_CHECKED_IN(38),
+  INDEX_MISMATCH(53);
 
   private static final Rejection[] VALUES = values();
 

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Result {
   /** Returns whether the command had no effect, or the query has no answer. */
   default boolean isRejection() {
-    return this instanceof Rejected || this instanceof AlreadyPurchased || this instanceof Aborted;
+    return this instanceof Rejected
+        || this instanceof AlreadyPurchased
+        || this instanceof IndexMismatch
+        || this instanceof Aborted;
   }
 
   /** A success with nothing to report. */
@@ -24,6 +27,12 @@ public sealed interface Result {
 
   /** A hold was created or extended. */
   record Held(long holdId, int[] seats, int expiresInSeconds) implements Result {}
+
+  /** A record was appended to a stream. {@code lastIndex} is 0 if that has deleted the stream. */
+  record Appended(long lastIndex) implements Result {}
+
+  /** An append was rejected with {@link Rejection#INDEX_MISMATCH}. */
+  record IndexMismatch(long lastIndex) implements Result {}
 
   /** An order was created. */
   record Sold(long orderId, int[] seats) implements Result {}

@@ -58,6 +58,8 @@ public final class ResultCodec {
   private static final int CHANNEL_LIST = 36;
   private static final int ACCESS_CODE_PAGE = 37;
   private static final int SEAT_IN_CHANNEL = 38;
+  private static final int APPENDED = 52;
+  private static final int INDEX_MISMATCH = 53;
 
   private static final byte[] ENCODED_DONE = writeResult(new Done());
   private static final Map<Rejection, byte[]> ENCODED_REJECTIONS = new EnumMap<>(Rejection.class);
@@ -102,6 +104,10 @@ public final class ResultCodec {
                   .writeNumber(held.expiresInSeconds());
           case Sold sold ->
               ByteWriter.startMessage(SOLD).writeNumber(sold.orderId()).writeSeats(sold.seats());
+          case Result.Appended appended ->
+              ByteWriter.startMessage(APPENDED).writeNumber(appended.lastIndex());
+          case Result.IndexMismatch mismatch ->
+              ByteWriter.startMessage(INDEX_MISMATCH).writeNumber(mismatch.lastIndex());
           case Expired expired -> ByteWriter.startMessage(EXPIRED).writeIds(expired.holdIds());
           case Seat seat -> writeSeat(seat);
           case SeatRange range ->
@@ -190,6 +196,8 @@ public final class ResultCodec {
           case ABORTED -> new Result.Aborted(reader.readInt(), readWriteResult(reader));
           case HELD -> new Held(reader.readNumber(), reader.readSeats(), reader.readInt());
           case SOLD -> new Sold(reader.readNumber(), reader.readSeats());
+          case APPENDED -> new Result.Appended(reader.readNumber());
+          case INDEX_MISMATCH -> new Result.IndexMismatch(reader.readNumber());
           case EXPIRED -> new Expired(reader.readIds());
           case SEAT, SEAT_IN_CHANNEL -> readSeat(reader, type != SEAT);
           case SEAT_RANGE -> new SeatRange(reader.readInt(), reader.readBytes());

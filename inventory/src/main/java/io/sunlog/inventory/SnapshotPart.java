@@ -10,6 +10,7 @@ import java.io.IOException;
  * event.
  */
 enum SnapshotPart {
+  /** Its body has the streams. */
   END,
   EVENT,
   EXPIRED_HOLDS,
@@ -43,10 +44,14 @@ enum SnapshotPart {
     return body;
   }
 
-  @SuppressWarnings("EnumOrdinal") // The snapshot has a version.
   void writePart(DataOutputStream output, byte[] body) throws IOException {
-    output.writeByte(ordinal());
-    output.writeInt(body.length);
+    writeHeader(output, body.length);
     output.write(body);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The snapshot has a version.
+  void writeHeader(DataOutputStream output, int bodyBytes) throws IOException {
+    output.writeByte(ordinal());
+    output.writeInt(bodyBytes);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.LogEntry;
@@ -12,6 +13,7 @@ import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.StreamResult;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Inventory;
@@ -103,6 +105,67 @@ class SunlogGatewayTest {
     // This watcher's barrier is past the event's last change.
     inventory.appendRecord(ByteString.copyFromUtf8("x")).getValueOrThrow();
     startWatcher(client).waitForStates("fsff");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicasAndGatewaysServeNamedStreams(Transport transport) throws Exception {
+    startCluster(1, 1);
+    SunlogClient gateway = connectClient(transport);
+    SunlogClient replica = SunlogClient.connect(replicaAddresses.getFirst());
+    resources.push(replica);
+    Inventory inventory = gateway.getInventory();
+    var append = AppendRecordRequest.newBuilder().setStream("gala").setExpectedIndex(0);
+    var filter = ReadLogRequest.newBuilder().setStream("gala").build();
+    List<Long> indexes = new ArrayList<>();
+    indexes.add(inventory.appendRecord(append.build()).getValueOrThrow().getLastIndex());
+    try (ChangeFeed ofGateway = gateway.openChangeFeed(filter);
+        ChangeFeed ofReplica = replica.openChangeFeed(filter)) {
+      // The later entries come from the cache of each server.
+      List<ChangeFeed> liveFeeds = List.of(ofGateway, ofReplica);
+      for (ChangeFeed feed : liveFeeds) {
+        assertThat(pollEntries(feed, 1)).extracting(LogEntry::getIndex).isEqualTo(indexes);
+      }
+
+      Response mismatch = inventory.appendRecord(append.build()).response();
+      assertThat(mismatch.getReason()).isEqualTo("index_mismatch");
+      assertThat(mismatch.getStreamResult().getLastIndex()).isEqualTo(indexes.getFirst());
+      createEvent(inventory, "gala");
+      assertThat(inventory.appendRecord(ByteString.EMPTY).response().hasStreamResult()).isFalse();
+      inventory.appendRecord(append.clone().setStream("other").build()).getValueOrThrow();
+      var deletion =
+          inventory.appendRecord(
+              append.setExpectedIndex(indexes.getFirst()).setDeleteStream(true).build());
+      assertThat(deletion.getValueOrThrow())
+          .isEqualTo(StreamResult.newBuilder().setLastIndex(0).build());
+      indexes.add(deletion.getIndex());
+
+      for (ChangeFeed feed : liveFeeds) {
+        assertThat(pollEntries(feed, 1))
+            .extracting(entry -> entry.getWrite().getRequest().getAppendRecord())
+            .containsExactly(append.build());
+      }
+    }
+    assertThat(inventory.readLog(filter).getValueOrThrow().getEntriesList())
+        .extracting(LogEntry::getIndex)
+        .isEqualTo(indexes);
+    assertThat(
+            inventory
+                .readLog(ReadLogRequest.newBuilder().setEvent("gala").build())
+                .getValueOrThrow()
+                .getEntriesList())
+        .hasSize(1);
+    assertThat(
+            inventory.readLog(filter.toBuilder().setEvent("gala").build()).response().getMessage())
+        .startsWith("stream excludes event");
+    assertThat(
+            inventory
+                .appendRecord(append.clone().setExpectedIndex(-1).build())
+                .response()
+                .getMessage())
+        .startsWith("expected_index must be");
+    assertThat(inventory.appendRecord(append.clearStream().build()).response().getMessage())
+        .startsWith("stream must be");
   }
 
   @Test

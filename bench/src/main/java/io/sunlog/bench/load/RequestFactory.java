@@ -1,5 +1,7 @@
 package io.sunlog.bench.load;
 
+import com.google.protobuf.ByteString;
+import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.ExecuteTransactionRequest;
@@ -18,7 +20,9 @@ import io.sunlog.bench.workload.Schedule;
 import io.sunlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Builds one region's requests, and keeps its acknowledged holds and orders for each event set.
@@ -26,6 +30,7 @@ import java.util.SplittableRandom;
  */
 final class RequestFactory {
   private static final int POOL_CAPACITY = 65_536;
+  private static final ByteString RECORD = ByteString.copyFrom(new byte[100]);
   private static final int BASKET_EVENT_COUNT = 3;
 
   /** A hold is used for this part of its ttl, so that it outlives the request that acts on it. */
@@ -35,6 +40,7 @@ final class RequestFactory {
   private final long holdLifetimeNanos;
   private final List<ReservationPool> holds;
   private final List<ReservationPool> orders;
+  private final Map<String, Long> lastIndexesByStream = new ConcurrentHashMap<>();
   private final List<ReservationPool> baskets;
   private final ReservationPool mixedBaskets = new ReservationPool(POOL_CAPACITY);
 
@@ -101,6 +107,12 @@ final class RequestFactory {
                   .setTtlS(settings.holdTtlSeconds())
                   .setCount(1 + random.nextInt(settings.maxSeatsPerOrder()))
                   .setAccessCode(EventCreator.ACCESS_CODE));
+      case APPEND ->
+          request.setAppendRecord(
+              AppendRecordRequest.newBuilder()
+                  .setStream(eventId)
+                  .setExpectedIndex(lastIndexesByStream.getOrDefault(eventId, 0L))
+                  .setData(RECORD));
       case SUMMARY ->
           request.setGetEvent(
               GetEventRequest.newBuilder()
@@ -133,6 +145,11 @@ final class RequestFactory {
           .get(set.index())
           .addReservation(
               new Reservation(transfer.getEventId(), id, transfer.getToBuyer(), Long.MAX_VALUE));
+    } else if (response.hasStreamResult()) {
+      lastIndexesByStream.merge(
+          request.getAppendRecord().getStream(),
+          response.getStreamResult().getLastIndex(),
+          Math::max);
     } else if (response.hasOrderResult()) {
       PurchaseHoldRequest purchase = request.getPurchaseHold();
       String id = response.getOrderResult().getOrderId();

@@ -13,6 +13,8 @@ public enum OperationType {
   TRANSFER,
   CHECK_IN,
   REFUND,
+  /** A conditional append to the stream that has an event's name. */
+  APPEND,
   /** A transaction on three events of one sale or catalog. */
   BASKET,
   /** A transaction on three events of any sales and catalogs. */

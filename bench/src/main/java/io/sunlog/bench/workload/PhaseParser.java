@@ -113,6 +113,7 @@ final class PhaseParser {
                     "transfer",
                     "check_in",
                     "refund",
+                    "append",
                     "basket",
                     "mixed_basket")),
         (int) getNumberOrZero("max_staleness_ms", Integer.MAX_VALUE));

@@ -2,6 +2,7 @@ package io.sunlog.bench.operation;
 
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.AddSectionsRequest;
+import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.CreateEventRequest;
@@ -202,10 +203,25 @@ final class OperationTimer {
     timeSuccess("`CloseEvent`", () -> inventory.closeEvent(eventId));
     timeSuccess("`OpenEvent`", () -> inventory.openEvent(eventId));
     timeSuccess("`AppendRecord`, 100 bytes", () -> inventory.appendRecord(RECORD));
+    runAppends();
     CreateEventRequest copy = event.defineEvent(eventId + ".copy");
     timeSuccess("`CreateEvent`", () -> inventory.createEvent(copy));
     changeEmptyEvent(copy.getEventId());
     timeSuccess("`DeleteEvent`", () -> inventory.deleteEvent(copy.getEventId()));
+  }
+
+  private void runAppends() {
+    var append = AppendRecordRequest.newBuilder().setStream(eventId).setData(RECORD);
+    long lastIndex = inventory.appendRecord(append.build()).getValueOrThrow().getLastIndex();
+    append.setExpectedIndex(lastIndex);
+    lastIndex =
+        timeSuccess(
+                "`AppendRecord`, conditional, 100 bytes",
+                () -> inventory.appendRecord(append.build()))
+            .getLastIndex();
+    append.setExpectedIndex(lastIndex).setData(ByteString.copyFrom(new byte[65_536]));
+    timeSuccess(
+        "`AppendRecord`, conditional, 64 KiB", () -> inventory.appendRecord(append.build()));
   }
 
   private CreateHoldRequest.Builder createHoldRequest() {

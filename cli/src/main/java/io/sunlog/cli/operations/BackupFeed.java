@@ -20,15 +20,15 @@ import java.util.function.Predicate;
 /** One read of a backup's change feed, which reports missing entries as a replica does. */
 final class BackupFeed {
   private final long fromIndex;
-  private final String eventId;
+  private final String key;
   private final LongConsumer truncationListener;
   private long nextIndex;
   private boolean stoppedByVisitor;
 
-  /** {@code fromIndex} and {@code eventId} are as in a {@code ReadLogRequest}. */
-  BackupFeed(long fromIndex, String eventId, LongConsumer truncationListener) {
+  /** {@code fromIndex} and {@code key} are the start and the filter of a {@code ReadLogRequest}. */
+  BackupFeed(long fromIndex, String key, LongConsumer truncationListener) {
     this.fromIndex = fromIndex;
-    this.eventId = eventId;
+    this.key = key;
     this.truncationListener = truncationListener;
     nextIndex = Math.max(1, fromIndex);
   }
@@ -55,7 +55,7 @@ final class BackupFeed {
         record -> {
           advancePosition(record, image.lostIndexes());
           stoppedByVisitor =
-              (eventId.isEmpty() || FeedTranslator.isOnEvent(record, eventId))
+              (key.isEmpty() || FeedTranslator.hasKey(record, key))
                   && !visitor.test(translator.translateEntry(record));
           return !stoppedByVisitor;
         });
@@ -84,7 +84,7 @@ final class BackupFeed {
       throw new SunlogException(Responses.createInvalid(Responses.ENTRIES_LOST, message).build());
     }
     if (previousIndex >= nextIndex) {
-      if (fromIndex > 0 || nextIndex > 1 || !eventId.isEmpty()) {
+      if (fromIndex > 0 || nextIndex > 1 || !key.isEmpty()) {
         throw createGapError(index, lostIndexes);
       }
       truncationListener.accept(index);

@@ -18,6 +18,7 @@ import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.StateMachineGuard;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.StorageIdentity;
+import io.sunlog.server.translation.FeedKeys;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
@@ -41,7 +42,7 @@ public final class LogCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "INDEX",
-      description = "The first index. Default: the first one kept, or 1 with --event.")
+      description = "The first index. Default: the first one kept, or 1 with --event or --stream.")
   private long from;
 
   @Option(names = "--limit", paramLabel = "N", description = "Stop after N entries.")
@@ -49,6 +50,9 @@ public final class LogCommand implements Callable<Integer> {
 
   @Option(names = "--event", paramLabel = "EVENT", description = "Only this event's entries.")
   private String event = "";
+
+  @Option(names = "--stream", paramLabel = "NAME", description = "Only this stream's records.")
+  private String stream = "";
 
   @Option(
       names = "--follow",
@@ -80,6 +84,9 @@ public final class LogCommand implements Callable<Integer> {
     if (limit < 1) {
       throw remote.createUsageError("--limit " + limit + " must be at least 1");
     }
+    if (!event.isEmpty() && !stream.isEmpty()) {
+      throw remote.createUsageError("--stream excludes --event");
+    }
     try {
       if (backupFile != null) {
         printBackup(backupFile);
@@ -100,14 +107,18 @@ public final class LogCommand implements Callable<Integer> {
     return 0;
   }
 
+  private ReadLogRequest createRequest() {
+    return ReadLogRequest.newBuilder()
+        .setFrom(from)
+        .setEvent(event)
+        .setStream(stream)
+        .setFeedVersion(FeedEntries.LATEST_VERSION)
+        .build();
+  }
+
   private void printFeed() throws IOException, InterruptedException {
     try (SunlogClient client = remote.connectClient()) {
-      var request =
-          ReadLogRequest.newBuilder()
-              .setFrom(from)
-              .setEvent(event)
-              .setFeedVersion(FeedEntries.LATEST_VERSION)
-              .build();
+      ReadLogRequest request = createRequest();
       long commitIndex = readCommitIndex(client, request);
       try (ChangeFeed feed = client.openChangeFeed(request)) {
         printEntries(feed, follow ? Long.MAX_VALUE : commitIndex);
@@ -127,7 +138,8 @@ public final class LogCommand implements Callable<Integer> {
       throw remote.createUsageError(
           "--backup excludes --follow, --data-directory, --dir and --endpoints");
     }
-    new BackupFeed(from, event, this::warnOfTruncation).readEntries(file, this::printEntry);
+    new BackupFeed(from, FeedKeys.getKey(createRequest()), this::warnOfTruncation)
+        .readEntries(file, this::printEntry);
   }
 
   private void warnOfTruncation(long firstIndex) {
@@ -141,9 +153,9 @@ public final class LogCommand implements Callable<Integer> {
   }
 
   private void inspectDirectory(Path directory) throws IOException {
-    if (follow || !event.isEmpty() || remote.namesCluster()) {
+    if (follow || !event.isEmpty() || !stream.isEmpty() || remote.namesCluster()) {
       throw remote.createUsageError(
-          "--data-directory excludes --follow, --event, --dir and --endpoints");
+          "--data-directory excludes --follow, --event, --stream, --dir and --endpoints");
     }
     try (DirectoryInspector inspector = DirectoryInspector.open(directory)) {
       DirectoryInspector.Report report = inspector.getReport();
@@ -231,10 +243,32 @@ public final class LogCommand implements Callable<Integer> {
   @Command(name = "append", description = "Append an opaque record to the history.")
   void appendRecord(
       @Parameters(paramLabel = "TEXT", description = "The record, stored as UTF-8.") String text,
+      @Option(
+              names = "--stream",
+              paramLabel = "NAME",
+              defaultValue = "",
+              description = "The record's stream.")
+          String appendStream,
+      @Option(
+              names = "--expected-index",
+              paramLabel = "INDEX",
+              description = "Append only if this is the stream's last index; 0 for a new stream.")
+          @Nullable Long expectedIndex,
+      @Option(
+              names = "--delete-stream",
+              description = "Make this the stream's last record, and free its state.")
+          boolean deletesStream,
       @Mixin RemoteOptions appendRemote,
       @Mixin WriteOptions write)
       throws IOException {
-    var request = AppendRecordRequest.newBuilder().setData(ByteString.copyFromUtf8(text));
+    var request =
+        AppendRecordRequest.newBuilder()
+            .setData(ByteString.copyFromUtf8(text))
+            .setStream(appendStream)
+            .setDeleteStream(deletesStream);
+    if (expectedIndex != null) {
+      request.setExpectedIndex(expectedIndex);
+    }
     write.runWrite(
         appendRemote,
         Request.newBuilder().setAppendRecord(request),

@@ -168,7 +168,13 @@ class RemoteCommandsTest {
 
     assertThat(requests)
         .extracting(Request::getReadLog)
-        .containsExactly(ReadLogRequest.newBuilder().setFrom(3).setEvent("e").setLimit(1).build());
+        .containsExactly(
+            ReadLogRequest.newBuilder()
+                .setFrom(3)
+                .setEvent("e")
+                .setLimit(1)
+                .setFeedVersion(2)
+                .build());
   }
 
   @Test
@@ -255,6 +261,7 @@ class RemoteCommandsTest {
           order get e o | get_order {event_id: 'e' order_id: 'o'}
           order list e --buyer b | list_orders {event_id: 'e' buyer: 'b'}
           log append hi --client-id x --sequence 4 | append_record {client_id: 'x' sequence: 4 data: 'hi'}
+          log append hi --stream s --expected-index 0 --delete-stream | append_record {ID data: 'hi' stream: 's' expected_index: 0 delete_stream: true}
           leader move a-1 | move_leader {replica_id: 'a-1'}
           quorum set 2 | set_policy {replication_quorum: 2}
           quorum set auto | set_policy {replication_quorum: 0}

@@ -38,9 +38,13 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
     return route;
   }
 
-  /** Returns whether an ok response always has the result. Inventory version 1 lacks two. */
+  /**
+   * Returns whether an ok response always has the result. Inventory version 1 lacks two, and so
+   * does a record without a stream.
+   */
   boolean isResultRequired() {
     return resultField != null
+        && resultField.getNumber() != Response.STREAM_RESULT_FIELD_NUMBER
         && resultField.getNumber() != Response.RELEASED_HOLD_FIELD_NUMBER
         && resultField.getNumber() != Response.REFUND_RESULT_FIELD_NUMBER;
   }
@@ -78,7 +82,7 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
       case GET_SEAT_MAP -> createRoute(GET, event + "/map", ResultCase.SEAT_MAP);
       case REFUND_ORDER -> createRoute(POST, order + "/refund", ResultCase.REFUND_RESULT);
       case EXECUTE_TRANSACTION -> createRoute(POST, "transactions", ResultCase.TRANSACTION_RESULT);
-      case APPEND_RECORD -> createRoute(POST, "log", none);
+      case APPEND_RECORD -> createRoute(POST, "log", ResultCase.STREAM_RESULT);
       case GET_SEAT -> createRoute(GET, event + "/seats/:seat", ResultCase.SEAT);
       case GET_SEAT_RANGE -> createRoute(GET, event + "/seats", ResultCase.SEAT_RANGE);
       case GET_EVENT -> createRoute(GET, event, ResultCase.EVENT);

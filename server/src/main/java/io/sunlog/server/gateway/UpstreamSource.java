@@ -12,6 +12,7 @@ import io.sunlog.client.SunlogException;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.service.RequestForwarder;
 import io.sunlog.server.stream.StreamSource;
+import io.sunlog.server.translation.FeedKeys;
 import io.sunlog.server.translation.FeedVersions;
 import io.sunlog.server.translation.Responses;
 import java.time.Duration;
@@ -86,7 +87,7 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
 
   private static EncodedEntry encodeEntry(LogEntry entry) {
     return new EncodedEntry(
-        FeedEntries.listEventIds(entry),
+        FeedKeys.listKeys(entry),
         FeedVersions.needsVersion2(entry.getWrite().getRequest()),
         entry.toByteString());
   }

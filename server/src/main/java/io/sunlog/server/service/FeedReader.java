@@ -16,6 +16,7 @@ import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.storage.FeedMatches;
 import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.translation.FeedKeys;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
@@ -158,7 +159,7 @@ final class FeedReader implements AutoCloseable {
   private Response.Builder fillFirstPage(
       ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
-    if (!request.getEvent().isEmpty()) {
+    if (!FeedKeys.getKey(request).isEmpty()) {
       // The entries of a filtered page cannot show that earlier ones are missing.
       return fillPage(request, response, charge);
     }
@@ -179,7 +180,7 @@ final class FeedReader implements AutoCloseable {
   private Response.Builder fillPage(
       ReadLogRequest request, Response.Builder response, MemoryAccount.Charge charge)
       throws IOException {
-    String key = request.getEvent();
+    String key = FeedKeys.getKey(request);
     long from = Math.max(1, request.getFrom());
     Response.Builder siblingError = rejectSiblingIndex(request, response);
     if (siblingError != null) {
@@ -314,7 +315,7 @@ final class FeedReader implements AutoCloseable {
       return Responses.createInvalid(Responses.ENTRIES_LOST, message)
           .setLogPage(page.setNextIndex(recoveryIndex));
     }
-    if (!request.getEvent().isEmpty()) {
+    if (!FeedKeys.getKey(request).isEmpty()) {
       page.clearEntries();
     }
     return response

@@ -3,6 +3,7 @@ package io.sunlog.server.service;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.inventory.Command;
 import io.sunlog.server.stream.StreamSource;
+import io.sunlog.server.translation.FeedKeys;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.FeedVersions;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class LogSubscriber implements FeedTail.Subscriber {
   public void acceptEntry(AppliedEntry entry, @Nullable Command command) {
     entries.add(
         new StreamSource.EncodedEntry(
-            command == null ? List.of() : command.listEventIds(),
+            FeedKeys.listKeys(entry, command),
             FeedVersions.needsVersion2(command),
             translator.encodeEntry(entry, command)));
   }

@@ -9,6 +9,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.inventory.Command;
 import io.sunlog.server.translation.EncodedFields;
+import io.sunlog.server.translation.FeedKeys;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.server.translation.FeedVersions;
 import java.io.IOException;
@@ -24,6 +25,7 @@ final class PageBuilder {
   private static final int BUFFER_BYTES = 1024;
 
   private final ReadLogRequest request;
+  private final String key;
   private final FeedTranslator translator;
   private final int targetBytes;
   private final ByteString.Output entries = ByteString.newOutput();
@@ -38,6 +40,7 @@ final class PageBuilder {
   PageBuilder(ReadLogRequest request, long fromIndex, FeedTranslator translator, int targetBytes) {
     this.targetBytes = targetBytes;
     this.request = request;
+    key = FeedKeys.getKey(request);
     this.translator = translator;
     nextIndex = fromIndex;
   }
@@ -90,8 +93,7 @@ final class PageBuilder {
   /** Returns null if the reader does not get {@code record}. */
   private @Nullable ByteString selectEntry(AppliedEntry record) {
     Command command = FeedTranslator.findCommand(record);
-    if (!request.getEvent().isEmpty()
-        && (command == null || !command.listEventIds().contains(request.getEvent()))) {
+    if (!key.isEmpty() && !FeedKeys.listKeys(record, command).contains(key)) {
       return null;
     }
     if (!FeedVersions.isVersion1(request) || !FeedVersions.needsVersion2(command)) {

@@ -20,7 +20,7 @@ import org.agrona.collections.IntArrayList;
 /** Consecutive entries of the change feed, encoded as the field of a {@link LogPage}. */
 final class LogChunk {
   private static final int BYTES_PER_ENTRY = 16;
-  private static final int BYTES_PER_EVENT = 256;
+  private static final int BYTES_PER_KEY = 256;
 
   private final long fromIndex;
   private final ByteString fields;
@@ -28,10 +28,10 @@ final class LogChunk {
   /** The start of each entry in {@link #fields}, and the end of the last. */
   private final int[] offsets;
 
-  private final Map<String, IntArrayList> positionsByEvent = new HashMap<>();
+  private final Map<String, IntArrayList> positionsByKey = new HashMap<>();
 
-  /** The events of the entries that need feed version 2. */
-  private final Set<String> version2EventIds = new HashSet<>();
+  /** The keys of the entries that need feed version 2. */
+  private final Set<String> version2Keys = new HashSet<>();
 
   LogChunk(long fromIndex, List<StreamSource.EncodedEntry> entries) {
     this.fromIndex = fromIndex;
@@ -41,11 +41,11 @@ final class LogChunk {
       offsets[position + 1] =
           offsets[position]
               + CodedOutputStream.computeBytesSize(LogPage.ENTRIES_FIELD_NUMBER, entry.bytes());
-      for (String eventId : entry.eventIds()) {
-        positionsByEvent.computeIfAbsent(eventId, _ -> new IntArrayList()).addInt(position);
+      for (String key : entry.keys()) {
+        positionsByKey.computeIfAbsent(key, _ -> new IntArrayList()).addInt(position);
       }
       if (entry.needsVersion2()) {
-        version2EventIds.addAll(entry.eventIds());
+        version2Keys.addAll(entry.keys());
       }
     }
     byte[] bytes = new byte[offsets[entries.size()]];
@@ -68,26 +68,24 @@ final class LogChunk {
     return fromIndex + offsets.length - 1;
   }
 
-  /** Returns whether an entry of {@code eventId}, or any if that is empty, needs feed version 2. */
-  boolean needsVersion2(String eventId) {
-    return eventId.isEmpty() ? !version2EventIds.isEmpty() : version2EventIds.contains(eventId);
+  /** Returns whether an entry of {@code key}, or any if that is empty, needs feed version 2. */
+  boolean needsVersion2(String key) {
+    return key.isEmpty() ? !version2Keys.isEmpty() : version2Keys.contains(key);
   }
 
   int getSizeBytes() {
-    return fields.size()
-        + BYTES_PER_ENTRY * offsets.length
-        + BYTES_PER_EVENT * positionsByEvent.size();
+    return fields.size() + BYTES_PER_ENTRY * offsets.length + BYTES_PER_KEY * positionsByKey.size();
   }
 
   /**
    * Adds the entries from the page's next index, and returns false if it is full before the end.
    */
-  boolean addEntriesTo(Page page, String eventId) {
+  boolean addEntriesTo(Page page, String key) {
     int firstPosition = (int) (page.nextIndex - fromIndex);
-    if (eventId.isEmpty()) {
+    if (key.isEmpty()) {
       return addRange(page, firstPosition, offsets.length - 1);
     }
-    IntArrayList positions = positionsByEvent.get(eventId);
+    IntArrayList positions = positionsByKey.get(key);
     for (int offset = 0; positions != null && offset < positions.size(); offset++) {
       int position = positions.getInt(offset);
       if (position >= firstPosition && !addRange(page, position, position + 1)) {

@@ -1,6 +1,7 @@
 package io.sunlog.server.stream;
 
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.server.translation.FeedKeys;
 import io.sunlog.server.translation.FeedVersions;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,7 +39,7 @@ final class LogTopic extends Topic implements StreamSource.LogListener {
         if (chunk.getNextIndex() <= request.getFrom()) {
           break;
         }
-        if (chunk.needsVersion2(request.getEvent())) {
+        if (chunk.needsVersion2(FeedKeys.getKey(request))) {
           return true;
         }
       }
@@ -52,7 +53,8 @@ final class LogTopic extends Topic implements StreamSource.LogListener {
       while (offset > 0 && chunks.get(offset - 1).getNextIndex() > request.getFrom()) {
         offset--;
       }
-      while (offset < chunks.size() && chunks.get(offset).addEntriesTo(page, request.getEvent())) {
+      while (offset < chunks.size()
+          && chunks.get(offset).addEntriesTo(page, FeedKeys.getKey(request))) {
         offset++;
       }
       return page;

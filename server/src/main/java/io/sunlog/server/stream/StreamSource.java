@@ -79,8 +79,8 @@ public interface StreamSource {
   /**
    * An encoded {@link io.sunlog.api.v1.LogEntry}.
    *
-   * @param eventIds the events whose filters select it
+   * @param keys those of the filters that select it
    * @param needsVersion2 whether a reader of feed version 1 must not get these {@code bytes}
    */
-  record EncodedEntry(List<String> eventIds, boolean needsVersion2, ByteString bytes) {}
+  record EncodedEntry(List<String> keys, boolean needsVersion2, ByteString bytes) {}
 }

@@ -91,6 +91,7 @@ final class CommandFormatter {
           request.setCancelEvent(CancelEventRequest.newBuilder().setEventId(cancel.eventId()));
       case Command.Transaction transaction ->
           request.setExecuteTransaction(TransactionTranslator.formatTransaction(transaction));
+      case Command.AppendToStream append -> request.setAppendRecord(formatAppend(append));
       case Command.AppendRecord append ->
           request.setAppendRecord(
               AppendRecordRequest.newBuilder().setData(ByteString.copyFrom(append.data())));
@@ -207,5 +208,15 @@ final class CommandFormatter {
               .setCategory(best.category())
               .setAdjacent(best.adjacent());
     };
+  }
+
+  private static AppendRecordRequest.Builder formatAppend(Command.AppendToStream append) {
+    AppendRecordRequest.Builder request =
+        AppendRecordRequest.newBuilder()
+            .setStream(append.stream())
+            .setDeleteStream(append.deletesStream())
+            .setData(ByteString.copyFrom(append.data()));
+    Long expectedIndex = append.expectedIndex();
+    return expectedIndex == null ? request : request.setExpectedIndex(expectedIndex);
   }
 }

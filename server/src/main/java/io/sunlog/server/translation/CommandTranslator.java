@@ -2,6 +2,7 @@ package io.sunlog.server.translation;
 
 import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.AddSectionsRequest;
+import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
@@ -121,7 +122,7 @@ final class CommandTranslator {
       case CANCEL_EVENT -> new Command.CancelEvent(request.getCancelEvent().getEventId());
       case EXECUTE_TRANSACTION ->
           TransactionTranslator.parseTransaction(request.getExecuteTransaction());
-      case APPEND_RECORD -> parseRecord(request.getAppendRecord().getData());
+      case APPEND_RECORD -> parseRecord(request.getAppendRecord());
       default -> throw new IllegalArgumentException(request.getOperationCase() + " is not a write");
     };
   }
@@ -135,13 +136,21 @@ final class CommandTranslator {
         SaleTimesTranslator.parseTimes(create));
   }
 
-  private static Command parseRecord(ByteString data) {
+  private static Command parseRecord(AppendRecordRequest append) {
+    ByteString data = append.getData();
     if (data.size() > Limits.MAX_RECORD_BYTES) {
       throw new InvalidRequestException(
           Responses.TOO_LARGE,
           "data must have at most " + Limits.MAX_RECORD_BYTES + " bytes, but has " + data.size());
     }
-    return new Command.AppendRecord(data.toByteArray());
+    if (append.getStream().isEmpty() && !append.hasExpectedIndex() && !append.getDeleteStream()) {
+      return new Command.AppendRecord(data.toByteArray());
+    }
+    return new Command.AppendToStream(
+        append.getStream(),
+        append.hasExpectedIndex() ? append.getExpectedIndex() : null,
+        append.getDeleteStream(),
+        data.toByteArray());
   }
 
   private static SeatSelection parseSelection(

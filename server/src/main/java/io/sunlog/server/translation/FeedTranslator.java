@@ -58,10 +58,9 @@ public final class FeedTranslator {
     policies = new PolicyTranslator(membership);
   }
 
-  /** Returns whether {@code applied} executed a write or an expiry on {@code eventId}. */
-  public static boolean isOnEvent(AppliedEntry applied, String eventId) {
-    Command command = findCommand(applied);
-    return command != null && command.listEventIds().contains(eventId);
+  /** Returns whether the filter {@code key} selects {@code applied}; see {@link FeedKeys}. */
+  public static boolean hasKey(AppliedEntry applied, String key) {
+    return FeedKeys.listKeys(applied, findCommand(applied)).contains(key);
   }
 
   /** Returns the write or expiry that {@code applied} executed, or null. */
@@ -87,6 +86,13 @@ public final class FeedTranslator {
     Limits.checkRange("feed_version", request.getFeedVersion(), 0, Integer.MAX_VALUE);
     if (!request.getEvent().isEmpty()) {
       Limits.checkEventId("event", request.getEvent());
+    }
+    if (!request.getStream().isEmpty()) {
+      Limits.checkEventId("stream", request.getStream());
+      if (!request.getEvent().isEmpty()) {
+        throw new IllegalArgumentException(
+            "stream excludes event, but event is " + Limits.quoteText(request.getEvent()));
+      }
     }
     return request.getLimit() == 0 ? request.toBuilder().setLimit(DEFAULT_LIMIT).build() : request;
   }

@@ -25,6 +25,7 @@ import io.sunlog.api.v1.SeatMap;
 import io.sunlog.api.v1.SeatRange;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.api.v1.SectionSummary;
+import io.sunlog.api.v1.StreamResult;
 import io.sunlog.inventory.Rejection;
 import io.sunlog.inventory.Reservation;
 import io.sunlog.inventory.ReservationKind;
@@ -64,6 +65,13 @@ final class ResultTranslator {
               OrderResult.newBuilder()
                   .setOrderId(ReservationIds.ORDER.formatId(sold.orderId()))
                   .addAllSeats(CommandFormatter.listSeats(sold.seats())));
+      case Result.Appended appended ->
+          response.setStreamResult(StreamResult.newBuilder().setLastIndex(appended.lastIndex()));
+      case Result.IndexMismatch mismatch ->
+          response
+              .setOutcome(Outcome.OUTCOME_REJECTED)
+              .setReason(Rejection.INDEX_MISMATCH.getReason())
+              .setStreamResult(StreamResult.newBuilder().setLastIndex(mismatch.lastIndex()));
       case Result.Seat seat -> response.setSeat(formatSeat(seat));
       case Result.SeatRange range ->
           response.setSeatRange(

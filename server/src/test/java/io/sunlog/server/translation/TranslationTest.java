@@ -57,7 +57,7 @@ class TranslationTest {
     assertThat(entry.getClientId()).isEqualTo(clientId);
     assertThat(entry.getSequence()).isEqualTo(8);
     assertThat(entry.getResult().getIndex()).isEqualTo(20);
-    assertThat(FeedTranslator.isOnEvent(applied, "e")).isEqualTo(!write.hasAppendRecord());
+    assertThat(FeedTranslator.hasKey(applied, "e")).isEqualTo(!write.hasAppendRecord());
   }
 
   @Test

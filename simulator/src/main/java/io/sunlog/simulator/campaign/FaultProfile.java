@@ -16,6 +16,9 @@ public enum FaultProfile {
   /** The standard faults, with scheduled openings and closings, and reads of totals. */
   SCHEDULED_SALES,
 
+  /** The standard faults, with conditional appends to named streams. */
+  STREAMS,
+
   /** The standard faults, with writes that span events. */
   TRANSACTIONS
 }

@@ -28,12 +28,17 @@ final class RandomRequests {
   private final Set<String> createdEvents = new HashSet<>();
   private final Set<String> cancelledEvents = new HashSet<>();
   private @Nullable RandomSchedules schedules;
+  private @Nullable RandomAppends appends;
   private boolean drawsTransactions;
   private @Nullable RandomPresales presales;
 
   RandomRequests(RandomChoices choices) {
     this.choices = choices;
     seatMaps = new RandomSeatMaps(choices);
+  }
+
+  void addStreams() {
+    appends = new RandomAppends(choices);
   }
 
   void addSchedules(RandomSchedules added) {
@@ -50,6 +55,9 @@ final class RandomRequests {
 
   /** Returns a write without a client id and a sequence. */
   Request drawWrite() {
+    if (appends != null && choices.drawBoolean(0.4)) {
+      return appends.drawAppend();
+    }
     Request write = drawSingleWrite();
     if (drawsTransactions && InventoryModel.isTransactional(write) && choices.drawBoolean(0.4)) {
       return drawTransaction(write);
@@ -230,6 +238,9 @@ final class RandomRequests {
 
   /** Remembers what {@code write} created, and returns a read that is likely to show its effect. */
   Request observeWrite(Request write, Response response) {
+    if (appends != null) {
+      appends.observeAppend(write, response);
+    }
     if (write.hasExecuteTransaction()) {
       List<Request> reads = new ArrayList<>();
       for (Response result : response.getTransactionResult().getResultsList()) {

@@ -100,6 +100,8 @@ public final class Simulation {
       workload.addStaleReads();
     } else if (profile == FaultProfile.SCHEDULED_SALES) {
       workload.addScheduledSales();
+    } else if (profile == FaultProfile.STREAMS) {
+      workload.addStreams();
     } else if (profile == FaultProfile.TRANSACTIONS) {
       workload.addTransactions();
     } else if (profile == FaultProfile.PRESALES) {

@@ -80,6 +80,10 @@ final class Workload {
     requests.addSchedules(new RandomSchedules(cluster, choices));
   }
 
+  void addStreams() {
+    requests.addStreams();
+  }
+
   void addTransactions() {
     requests.addTransactions();
   }

@@ -73,6 +73,19 @@ class CampaignTest {
   }
 
   @Test
+  void findsNoViolationWithStreams() throws Exception {
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            1,
+            8,
+            2,
+            seed ->
+                Simulation.runSeed(seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.STREAMS, null));
+
+    assertThat(summary.failures()).isEmpty();
+  }
+
+  @Test
   void findsNoViolationWithTransactions() throws Exception {
     Campaign.Summary summary =
         Campaign.runSeeds(

@@ -155,6 +155,25 @@ class PagedInventoryTest implements SnapshotReader {
   }
 
   @Test
+  void streamsAndTheEventsBeforeThemSurviveEvictionsAndRestarts() throws IOException {
+    startReplica(disk);
+    fillEvents(50);
+    for (int round = 0; round < 3; round++) {
+      for (int step = 0; step < 1500; step++) {
+        Long expectedIndex = random.nextInt(4) == 0 ? Long.valueOf(0) : null;
+        applyCommand(
+            new Command.AppendToStream(
+                "s" + random.nextInt(1000), expectedIndex, random.nextInt(5) == 0, new byte[1]));
+      }
+      saveSnapshot();
+      runOperations(200);
+      saveSnapshot();
+      restartReplica();
+      assertSameState();
+    }
+  }
+
+  @Test
   void startFindsScheduledSalesWithoutLoadingTheirEvents() throws IOException {
     startReplica(disk);
     fillEvents(50);

@@ -93,6 +93,8 @@ final class InventoryFuzzTarget implements FuzzTarget {
                 new SeatAccess("c", "k")),
             new Command.TransferOrder("e", "x", 4, "y", new int[0]),
             new Command.CheckIn("e", 4, new int[0], "g"),
+            new Command.AppendToStream("s", 0L, false, new byte[] {1}),
+            new Command.AppendToStream("s", null, true, new byte[0]),
             new Command.SetBlocked("e", true, new SeatSet.Interval(0, 1), "n"),
             new Command.SetBlocked("e", false, new SeatSelection.Named(new int[] {0, 4}), ""),
             new Command.CreateHold("e", "x", new SeatSelection.BestAvailable(1, "", true, "w"), 1),
