@@ -26,6 +26,7 @@
     <module>server</module>
     <module>client-ts</module>
     <module>checker</module>
+    <module>archive</module>
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
@@ -80,6 +81,13 @@
         <groupId>io.prometheus</groupId>
         <artifactId>prometheus-metrics-bom</artifactId>
         <version>1.10.0</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>bom</artifactId>
+        <version>2.59.7</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -205,6 +213,11 @@
       <dependency>
         <groupId>io.sunlog</groupId>
         <artifactId>sunlog-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.sunlog</groupId>
+        <artifactId>sunlog-archive</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,20 @@
     </dependency>
     <dependency>
       <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exporter-httpserver</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>io.prometheus</groupId>
+          <artifactId>prometheus-metrics-exposition-formats</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
       <artifactId>sunlog-bench</artifactId>
     </dependency>
     <dependency>

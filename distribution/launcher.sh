@@ -34,7 +34,7 @@ find_jars() {
   replica_jars=()
   tooling_class_path=
   for jar in "${jar_files[@]}"; do
-    if [[ ${jar##*/} =~ sunlog-(bench|checker|simulator)[-.] ]]; then
+    if [[ ${jar##*/} =~ sunlog-(bench|checker|simulator)[-.]|^software\.amazon\. ]]; then
       tooling_class_path+=${tooling_class_path:+:}$jar
     else
       replica_jars+=("$jar")

@@ -25,6 +25,11 @@
     </dependency>
     <dependency>
       <groupId>io.sunlog</groupId>
+      <artifactId>sunlog-archive</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.sunlog</groupId>
       <artifactId>sunlog-checker</artifactId>
     </dependency>
     <!-- Only for io.sunlog.server.translation. -->

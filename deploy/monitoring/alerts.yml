@@ -131,6 +131,29 @@ groups:
         annotations:
           summary: "The change feed of {{ $labels.replica }} is near its size limit, which expires entries before the retention period ends."
 
+      - alert: SunlogArchiveBehind
+        expr: sunlog_archive_age_seconds > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive at {{ $labels.instance }} lacks the writes of more than a minute."
+
+      - alert: SunlogArchiveStopped
+        expr: |
+          max by (cluster_id) (last_over_time(sunlog_archive_age_seconds[1d]))
+          unless max by (cluster_id) (sunlog_archive_age_seconds)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No process keeps the archive of cluster {{ $labels.cluster_id }}."
+
+      - alert: SunlogArchiveBaseOverdue
+        expr: sunlog_archive_base_overdue == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive at {{ $labels.instance }} has been due for a base for two hours."
+
       - alert: SunlogCertificateExpiring
         expr: sunlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -355,6 +355,50 @@ tests:
             exp_annotations:
               summary: "b has lacked entries of the change feed for an hour."
 
+  - name: "SunlogArchiveBehind: a failover is ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_archive_age_seconds{cluster_id="c", instance="h:7003"}
+        values: 1 5 1 61+60x5
+    alert_rule_test:
+      - {alertname: SunlogArchiveBehind, eval_time: 3m, exp_alerts: []}
+      - alertname: SunlogArchiveBehind
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c, instance: "h:7003"}
+            exp_annotations:
+              summary: "The archive at h:7003 lacks the writes of more than a minute."
+
+  - name: "SunlogArchiveStopped: a move to another host is ignored"
+    interval: 1m
+    input_series:
+      - series: sunlog_archive_age_seconds{cluster_id="c", instance="first:7003"}
+        values: 1x4 stale
+      - series: sunlog_archive_age_seconds{cluster_id="c", instance="second:7003"}
+        values: _x6 1x9 stale
+    alert_rule_test:
+      - {alertname: SunlogArchiveStopped, eval_time: 14m, exp_alerts: []}
+      - alertname: SunlogArchiveStopped
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: critical, cluster_id: c}
+            exp_annotations:
+              summary: "No process keeps the archive of cluster c."
+
+  - name: SunlogArchiveBaseOverdue
+    interval: 1m
+    input_series:
+      - series: sunlog_archive_base_overdue{instance="h:7003"}
+        values: 1x30 0x9 1x130
+    alert_rule_test:
+      - {alertname: SunlogArchiveBaseOverdue, eval_time: 130m, exp_alerts: []}
+      - alertname: SunlogArchiveBaseOverdue
+        eval_time: 165m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "h:7003"}
+            exp_annotations:
+              summary: "The archive at h:7003 has been due for a base for two hours."
+
   - name: SunlogFeedSizeLimited
     interval: 1m
     input_series:

@@ -18,3 +18,8 @@ scrape_configs:
     static_configs:
       # The listen.http address of every replica.
       - targets: [replica-1:7002, replica-2:7002, replica-3:7002]
+
+  - job_name: sunlog-archive
+    static_configs:
+      # The --metrics-listen address of sunlog backup --follow.
+      - targets: [archiver:7003]

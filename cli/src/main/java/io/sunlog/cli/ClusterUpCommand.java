@@ -6,10 +6,8 @@ import io.sunlog.bench.cluster.CredentialPaths;
 import io.sunlog.bench.cluster.LocalCluster;
 import io.sunlog.bench.topology.Topology;
 import io.sunlog.cli.deployment.CredentialsDirectory;
+import io.sunlog.cli.operations.RestoreOptions;
 import io.sunlog.cli.remote.JsonOutput;
-import io.sunlog.inventory.InventoryFactory;
-import io.sunlog.node.Backup;
-import io.sunlog.node.Restorer;
 import io.sunlog.server.ServerConfiguration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,9 +69,11 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   @Option(
       names = "--restore",
-      paramLabel = "FILE",
-      description = "Start a new cluster from a file that 'sunlog backup' wrote.")
-  private @Nullable Path backupFile;
+      paramLabel = "SOURCE",
+      description = "Start a new cluster from a file or an archive that 'sunlog backup' wrote.")
+  private @Nullable String restoreSource;
+
+  @Mixin private RestoreOptions restore = new RestoreOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException, TimeoutException {
@@ -84,9 +84,14 @@ final class ClusterUpCommand implements Callable<Integer> {
       options = options.withCredentialIssuer(CredentialsDirectory::issueLocalCredentials);
     }
     ClusterSettings.validateSettings(settings, LocalCluster.selectTopology(options));
-    if (backupFile != null) {
-      Backup backup = Backup.readFile(backupFile, new InventoryFactory());
-      options = options.withDataInitializer(file -> restoreBackup(backup, file));
+    restore.validateOptions(restoreSource);
+    if (restoreSource != null) {
+      RestoreOptions.PreparedRestore prepared = restore.prepareRestore(restoreSource);
+      options =
+          options.withDataInitializer(
+              file ->
+                  prepared.restoreInto(
+                      ServerConfiguration.load(file, /* insecure= */ false).node()));
     }
     Map<String, String> lastSettings = LocalCluster.readLastSettings(options);
     try (ShutdownGuard _ = new ShutdownGuard()) {
@@ -98,11 +103,6 @@ final class ClusterUpCommand implements Callable<Integer> {
     ClusterFile cluster = ClusterFile.read(directory);
     json.printResult(spec.commandLine().getOut(), cluster, formatCluster(cluster));
     return 0;
-  }
-
-  private static void restoreBackup(Backup backup, Path configurationFile) throws IOException {
-    var configuration = ServerConfiguration.load(configurationFile, /* insecure= */ false);
-    Restorer.restoreBackup(backup, configuration.node());
   }
 
   private String formatCluster(ClusterFile cluster) {

@@ -62,6 +62,7 @@ class ArchitectureTest {
           Map.entry("client", "api"),
           Map.entry("server", "statemachine core controller node inventory yaml api client"),
           Map.entry("checker", "api"),
+          Map.entry("archive", "statemachine core node api client"),
           Map.entry(
               "simulator",
               "statemachine core controller node inventory api checker server.translation"),

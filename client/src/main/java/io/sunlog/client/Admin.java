@@ -16,6 +16,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SetPolicyRequest;
 import io.sunlog.client.transport.Responses;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
@@ -117,21 +118,24 @@ public final class Admin {
             .findFirst()
             .orElse(replicas.get(0))
             .endpoint();
-    try (PageSource chunks = client.openBackupStream(endpoint, request)) {
-      while (true) {
-        Response response = chunks.pollResponse(client.getTimeout().toNanos());
-        if (response == null) {
-          throw createTimeout(endpoint + " sent no part of the backup");
-        }
-        if (!response.hasBackupChunk()) {
-          throw new SunlogException(response);
-        }
-        response.getBackupChunk().getData().writeTo(output);
-        if (response.getBackupChunk().getLast()) {
-          return response.getIndex();
-        }
+    try (BackupStream stream = openBackupStream(endpoint, request, client.getTimeout())) {
+      stream.transferTo(output);
+      return stream.getIndex();
+    } catch (InterruptedIOException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException(e.getMessage());
       }
+      throw e;
     }
+  }
+
+  /**
+   * Returns the bytes that the replica at {@code endpoint} sends for {@code request}. A read throws
+   * {@link SunlogException} after a refusal, or after {@code silenceTimeout} without a chunk.
+   */
+  public BackupStream openBackupStream(
+      Endpoint endpoint, BackupRequest request, Duration silenceTimeout) {
+    return new BackupStream(endpoint, client.openBackupStream(endpoint, request), silenceTimeout);
   }
 
   private SunlogException createTimeout(String problem) {

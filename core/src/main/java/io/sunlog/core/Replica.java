@@ -78,9 +78,11 @@ import io.sunlog.core.transfer.Uploader;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ScopeDemand;
 import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -638,6 +640,12 @@ public final class Replica {
   /** Captures the applied state machine, for another thread to write. */
   public StateImage captureStateMachine() {
     return applier.captureStateMachine();
+  }
+
+  /** Passes the whole applied state and its position to {@code callback}, during a later flush. */
+  public void captureSnapshot(BiConsumer<LogPosition, Snapshot> callback) {
+    applier.captureSnapshot(
+        snapshot -> callback.accept(applier.getState().getPrefix().position(), snapshot));
   }
 
   private void advanceElections() {

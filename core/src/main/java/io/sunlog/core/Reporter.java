@@ -124,6 +124,7 @@ record Reporter(
         applier.getAppliedIndex(),
         snapshot == null ? 0 : snapshot.position().index(),
         applier.getState().getLostIndexes(),
+        applier.getState().findFormerClusterId(),
         reads.getQuorumReaders(),
         leases.holdsTermLease(),
         log.getGrants().getSummary(local.terms().getTerm()),

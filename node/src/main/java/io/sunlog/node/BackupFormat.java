@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The constants and encodings of a backup file, which docs/storage.md describes. */
-final class BackupFormat {
+public final class BackupFormat {
   static final int MAGIC = 0x534c424b;
   static final int VERSION = Versions.BACKUP_FORMAT;
 
@@ -28,7 +28,7 @@ final class BackupFormat {
   static final int BUFFER_BYTES = 64 << 10;
 
   /** Follows the last feed record, in the position of a disposition. */
-  static final int END_OF_FEED = 0xff;
+  public static final int END_OF_FEED = 0xff;
 
   private static final AppliedEntry.Disposition[] DISPOSITIONS = AppliedEntry.Disposition.values();
 
@@ -51,14 +51,14 @@ final class BackupFormat {
   }
 
   @SuppressWarnings("EnumOrdinal") // A test pins the codes.
-  static void writeRecord(DataOutputStream output, AppliedEntry record) throws IOException {
+  public static void writeRecord(DataOutputStream output, AppliedEntry record) throws IOException {
     output.writeByte(record.disposition().ordinal());
     writeBytes(output, record.entry().getEncoded());
     writeBytes(output, record.result());
   }
 
   /** Returns null at the feed's end. A malformed record is an {@link IllegalArgumentException}. */
-  static @Nullable AppliedEntry readRecord(DataInputStream input) throws IOException {
+  public static @Nullable AppliedEntry readRecord(DataInputStream input) throws IOException {
     int code = input.readUnsignedByte();
     if (code == END_OF_FEED) {
       return null;

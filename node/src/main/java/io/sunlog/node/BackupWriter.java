@@ -67,7 +67,7 @@ public final class BackupWriter {
         continue;
       }
       if (page.records().isEmpty()) {
-        throw new IOException("the change feed has no record at index " + nextIndex);
+        throw new FeedUnavailableException("the change feed has no record at index " + nextIndex);
       }
       for (AppliedEntry record : page.records()) {
         if (record.entry().getIndex() > lastIndex) {

@@ -56,6 +56,8 @@ import java.util.function.LongConsumer;
 
 /** Assembles a replica from its parts, and starts and stops them in order. */
 final class RunningNode implements SunlogNode {
+  private static final String NOT_IN_SYNC = "the replica is not in sync with a leader";
+
   private final String clusterId;
   private final Membership membership;
   private final String stateMachineName;
@@ -317,6 +319,25 @@ final class RunningNode implements SunlogNode {
   }
 
   @Override
+  public CompletableFuture<CapturedState> captureAppliedState() {
+    CompletableFuture<CapturedState> captured = new CompletableFuture<>();
+    submit(
+        new Request.ReadBarrier(),
+        barrier -> {
+          if (barrier instanceof Outcome.Answered) {
+            Runnable unpin = storage.pinSnapshotData();
+            loop.captureSnapshot(
+                (position, content) ->
+                    captured.complete(
+                        new CapturedState(position, new PinnedSnapshot(content, unpin))));
+          } else {
+            captured.completeExceptionally(new IOException(NOT_IN_SYNC));
+          }
+        });
+    return captured;
+  }
+
+  @Override
   public long writeBackup(Path file) throws IOException {
     synchronized (backupLock) {
       try {
@@ -366,7 +387,7 @@ final class RunningNode implements SunlogNode {
       // The gateway counts only a barrier that fails.
       getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
     }
-    throw new CompletionException(new IOException("the replica is not in sync with a leader"));
+    throw new CompletionException(new IOException(NOT_IN_SYNC));
   }
 
   private StateImage capturePinnedImage() {

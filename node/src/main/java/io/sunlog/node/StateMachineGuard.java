@@ -88,6 +88,14 @@ public final class StateMachineGuard {
     }
   }
 
+  /**
+   * Throws unless the data at {@code source}, with {@code storedName}, belongs to {@code factory}.
+   */
+  public static void verifyName(String source, String storedName, StateMachineFactory factory)
+      throws MismatchException {
+    var _ = new StateMachineGuard(source, storedName, factory);
+  }
+
   /** Returns the name of {@code factory}, or throws {@link IllegalArgumentException}. */
   static String getValidName(StateMachineFactory factory) {
     String name = factory.getStateMachineName();

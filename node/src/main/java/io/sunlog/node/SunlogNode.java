@@ -171,6 +171,12 @@ public interface SunlogNode extends AutoCloseable {
   CompletableFuture<Backup> captureBackup();
 
   /**
+   * Like {@link #captureBackup}, but captures all that the log determines, as a snapshot does. The
+   * future never completes if the replica stops.
+   */
+  CompletableFuture<CapturedState> captureAppliedState();
+
+  /**
    * Writes the state and the change feed to the new {@code file}, and returns the state's index.
    * That includes every write acknowledged before the call. The replica continues meanwhile. The
    * call blocks, so a callback or listener must not make it. {@link Backups} restores the file.

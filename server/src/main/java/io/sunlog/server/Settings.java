@@ -97,7 +97,7 @@ public record Settings(
           && Integer.parseInt(quantity.group(1)) <= 100) {
         volumeShare = Integer.parseInt(quantity.group(1)) / 100.0;
       } else if (age == null && SECONDS_PER_UNIT.containsKey(unit)) {
-        age = Duration.ofSeconds(Long.parseLong(quantity.group(1)) * SECONDS_PER_UNIT.get(unit));
+        age = parseAge(part);
       } else {
         throw new IllegalArgumentException(
             LOG_RETENTION
@@ -111,5 +111,16 @@ public record Settings(
         Objects.requireNonNullElse(
             volumeShare, bytes == null ? FeedRetention.DEFAULT.volumeShare() : 1),
         Objects.requireNonNullElse(age, FeedRetention.DEFAULT.age()));
+  }
+
+  /** Parses a positive age such as {@code 30d}, or throws {@link IllegalArgumentException}. */
+  public static Duration parseAge(String text) {
+    Matcher quantity = QUANTITY.matcher(text);
+    Long unitSeconds = quantity.matches() ? SECONDS_PER_UNIT.get(quantity.group(2)) : null;
+    if (unitSeconds == null) {
+      throw new IllegalArgumentException(
+          Limits.quoteText(text) + " is not a number from 1 to 999999 with the unit s, m, h or d");
+    }
+    return Duration.ofSeconds(Long.parseLong(quantity.group(1)) * unitSeconds);
   }
 }

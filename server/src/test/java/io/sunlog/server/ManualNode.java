@@ -16,6 +16,7 @@ import io.sunlog.core.state.context.Measurements;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.Backup;
+import io.sunlog.node.CapturedState;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.loop.EventLoopMigrator;
@@ -108,6 +109,7 @@ final class ManualNode implements SunlogNode {
         0,
         0,
         IndexSet.EMPTY,
+        /* formerClusterId= */ null,
         0,
         false,
         List.of(),
@@ -183,6 +185,11 @@ final class ManualNode implements SunlogNode {
   @Override
   public CompletableFuture<Backup> captureBackup() {
     return backup;
+  }
+
+  @Override
+  public CompletableFuture<CapturedState> captureAppliedState() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -119,6 +119,8 @@ class MonitoringTest {
     for (String file : List.of("alerts.yml", "grafana-dashboard.json")) {
       usedNames.addAll(findMetricNames(Files.readString(DEPLOYMENT.resolve(file))));
     }
+    // The archiver serves these, and ContinuousBackupTest checks them.
+    usedNames.removeIf(name -> name.startsWith("sunlog_archive_"));
     // It needs TLS, so DashboardTest checks it.
     usedNames.remove("sunlog_certificate_expiry_timestamp_seconds");
     waitUntil(

@@ -23,11 +23,17 @@ import picocli.CommandLine.Parameters;
 /** {@code sunlog backup}. */
 @Command(
     name = "backup",
-    description = "Write the state and change feed of a cluster or a stopped replica to a file.")
+    description =
+        "Write the state and change feed of a cluster or a stopped replica to a file, or keep a"
+            + " continuous archive.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BackupCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "FILE", description = "The backup file, which must not exist.")
-  private Path file;
+  @Parameters(
+      paramLabel = "TARGET",
+      description =
+          "The backup file, which must not exist. With --follow, a directory or"
+              + " s3://BUCKET/PREFIX.")
+  private String target;
 
   @Option(
       names = "--feed-from",
@@ -44,12 +50,18 @@ public final class BackupCommand implements Callable<Integer> {
       description = "The transfer's limit, in MiB a second. Default: 32.")
   private @Nullable Integer maxMibPerSecond;
 
+  @Mixin private ContinuousBackup continuous = new ContinuousBackup();
   @Mixin private DirectoryBackup offline = new DirectoryBackup();
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     BackupRequest request = createRequest();
+    if (continuous.isRequested()) {
+      continuous.followCluster(target, request.getMaxMibPerSecond(), remote);
+      return 0;
+    }
+    Path file = Path.of(target);
     BackupFile backup = BackupFile.createFile(file, output -> writeContent(request, output));
     Report report = offline.getReport();
     long index = backup.getBackup().image().index();
@@ -84,6 +96,7 @@ public final class BackupCommand implements Callable<Integer> {
   /** Throws unless the feed is the gapless continuation of an archive that ends before feedFrom. */
   private void checkFeed(BackupFile backup) throws IOException {
     LogEntry firstEntry = backup.readFirstEntry();
+    Path file = backup.getPath();
     long index = backup.getBackup().image().index();
     if (feedFrom - 1 > index) {
       throw new IOException(
@@ -107,6 +120,16 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private BackupRequest createRequest() {
+    if (target.equals("-") || target.isEmpty()) {
+      throw remote.createUsageError(
+          "TARGET is '%s', but a backup is verified in its file, and cannot go to standard output"
+              .formatted(target));
+    }
+    continuous.validateOptions(target, remote);
+    if (continuous.isRequested() && (offline.isRequested() || noFeed || feedFrom != 0)) {
+      throw remote.createUsageError(
+          "--follow excludes --config, --data-directory, --feed-from and --no-feed");
+    }
     if (feedFrom < 0) {
       throw remote.createUsageError("--feed-from " + feedFrom + " must not be negative");
     }
@@ -130,6 +153,7 @@ public final class BackupCommand implements Callable<Integer> {
     Backup backup = verified.getBackup();
     long firstFeedIndex = verified.getFirstFeedIndex();
     long index = backup.image().index();
+    Path file = verified.getPath();
     long sizeBytes = Files.size(file);
     remote.printLine(
         remote.isJson()

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param proxy the peer that executes this replica's requests
  * @param ready whether this replica is a voter that has committed with, and is in sync with, a
  *     leader, and is not draining
+ * @param formerClusterId the cluster whose clients' results a restore has kept
  * @param quorumReaders see {@link Plan#quorumReaders}, with a pinned strategy taken into account
  * @param termLease whether this replica holds a lease on its term
  * @param grants the open grants in its log, oldest first
@@ -54,6 +55,7 @@ public record ReplicaStatus(
     long appliedIndex,
     long snapshotIndex,
     IndexSet lostIndexes,
+    @Nullable String formerClusterId,
     int quorumReaders,
     boolean termLease,
     List<Grant.Summary> grants,
@@ -144,6 +146,7 @@ public record ReplicaStatus(
         appliedIndex,
         snapshotIndex,
         lostIndexes,
+        formerClusterId,
         quorumReaders,
         false,
         grants,

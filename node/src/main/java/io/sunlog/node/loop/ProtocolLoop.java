@@ -27,6 +27,7 @@ import io.sunlog.node.transport.Sockets;
 import io.sunlog.node.transport.Transport;
 import io.sunlog.node.transport.TransportListener;
 import io.sunlog.node.transport.TransportOptions;
+import io.sunlog.statemachine.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Queue;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -256,6 +258,12 @@ public final class ProtocolLoop {
   public StateImage captureStateMachine() {
     checkInvariant(eventLoop.inEventLoop(), "the state is captured outside the protocol thread");
     return replica.captureStateMachine();
+  }
+
+  /** Calls {@link Replica#captureSnapshot}. Only the protocol thread may call it. */
+  public void captureSnapshot(BiConsumer<LogPosition, Snapshot> callback) {
+    checkInvariant(eventLoop.inEventLoop(), "a snapshot is captured outside the protocol thread");
+    replica.captureSnapshot(callback);
   }
 
   public NodeCounters getCounters() {

@@ -141,8 +141,8 @@ final class SnapshotStore implements Closeable {
       if (readFailure != null) {
         throw readFailure;
       }
-      if (e instanceof UnsupportedVersionException) {
-        throw e;
+      if (e instanceof UnsupportedVersionException unsupported) {
+        throw unsupported.withFile(fileSystem.getPath(manifest.getName()));
       }
       throw new IOException(
           fileSystem.getPath(manifest.getName()) + " has content that cannot be restored: " + e, e);

@@ -259,6 +259,13 @@ public final class Storage implements Closeable {
     feed.setPeerPinnedIndex(fromIndex);
   }
 
+  /**
+   * Passes the saved {@code snapshot} to {@code reader}, in place of a {@code SNAPSHOT} request.
+   */
+  public void readSnapshot(SnapshotDescriptor snapshot, SnapshotReader reader) throws IOException {
+    snapshots.readContent(snapshot, reader);
+  }
+
   /** Keeps the files of a paged state's captures until the result runs. Any thread may call it. */
   public Runnable pinSnapshotData() {
     return snapshots.pinDataFiles();

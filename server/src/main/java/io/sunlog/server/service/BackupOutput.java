@@ -18,6 +18,15 @@ final class BackupOutput extends OutputStream {
   /** How much of a pause, such as a read of the feed, the following chunks may make up. */
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** The client is gone. */
+  static final class DisconnectedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    DisconnectedException() {
+      super("the client has disconnected or stopped reading");
+    }
+  }
+
   private final BackupService.Receiver subscriber;
   private final BackupRate rate;
   private final Supplier<ReplicaStatus> statusSupplier;
@@ -26,12 +35,10 @@ final class BackupOutput extends OutputStream {
   private long nextChunkNanos = System.nanoTime();
 
   BackupOutput(
-      BackupService.Receiver subscriber,
-      long maxBytesPerSecond,
-      Supplier<ReplicaStatus> statusSupplier) {
+      BackupService.Receiver subscriber, BackupRate rate, Supplier<ReplicaStatus> statusSupplier) {
     this.subscriber = subscriber;
     this.statusSupplier = statusSupplier;
-    rate = new BackupRate(maxBytesPerSecond);
+    this.rate = rate;
   }
 
   @Override
@@ -48,7 +55,7 @@ final class BackupOutput extends OutputStream {
       waitForCredit(data.size());
       if (!subscriber.sendResponse(
           Responses.createOk().setBackupChunk(BackupChunk.newBuilder().setData(data)).build())) {
-        throw new IOException("the client has disconnected or stopped reading");
+        throw new DisconnectedException();
       }
     }
   }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * time, so the round trips of this replica's heartbeats show the queue at its interface.
  */
 final class BackupRate {
-  private static final double MIN_BYTES_PER_SECOND = 512 << 10;
+  private static final long MIN_BYTES_PER_SECOND = 512 << 10;
   private static final double INITIAL_BYTES_PER_SECOND = 2 << 20;
   private static final double DECREASE_FACTOR = 0.7;
   private static final double GROWTH_FACTOR = 1.08;
@@ -28,6 +28,7 @@ final class BackupRate {
   /** Near peers report a queue soonest. One of them may be slow for its own reasons. */
   private static final int OBSERVED_PEER_COUNT = 2;
 
+  private final double minBytesPerSecond;
   private final double maxBytesPerSecond;
   private final Map<Integer, WindowedMinimum> baseRoundTrips = new HashMap<>();
   private double bytesPerSecond;
@@ -35,8 +36,15 @@ final class BackupRate {
   private long lastQueueMicros;
 
   BackupRate(long maxBytesPerSecond) {
+    this(MIN_BYTES_PER_SECOND, maxBytesPerSecond);
+  }
+
+  BackupRate(long minBytesPerSecond, long maxBytesPerSecond) {
+    this.minBytesPerSecond = (double) minBytesPerSecond;
     this.maxBytesPerSecond = (double) maxBytesPerSecond;
-    bytesPerSecond = Math.min(INITIAL_BYTES_PER_SECOND, this.maxBytesPerSecond);
+    bytesPerSecond =
+        Math.min(
+            Math.max(INITIAL_BYTES_PER_SECOND, this.minBytesPerSecond), this.maxBytesPerSecond);
   }
 
   double getBytesPerSecond() {
@@ -68,7 +76,7 @@ final class BackupRate {
         && queueMicros > lastQueueMicros - MAX_QUEUE_MICROS) {
       // The delay is no single outlier, and the queue is not draining.
       congestedBytesPerSecond = bytesPerSecond;
-      bytesPerSecond = Math.max(bytesPerSecond * DECREASE_FACTOR, MIN_BYTES_PER_SECOND);
+      bytesPerSecond = Math.max(bytesPerSecond * DECREASE_FACTOR, minBytesPerSecond);
     }
     bytesPerSecond = Math.min(bytesPerSecond, maxBytesPerSecond);
     lastQueueMicros = queueMicros;

@@ -18,6 +18,7 @@ import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.ChangeTranslator;
+import io.sunlog.server.translation.ClientIdCodec;
 import io.sunlog.server.translation.ExplanationTranslator;
 import io.sunlog.server.translation.RequestTranslator;
 import java.time.Instant;
@@ -57,9 +58,12 @@ public final class RequestService implements ApiService {
     this.feed = feed;
     streams = new StreamHub(feed.getStreamSource(), network, new ServiceFailures(node));
     feedMonitor = new FeedMonitor(node, configuration);
-    backups = new BackupService(node, configuration.membership());
+    backups = new BackupService(node, configuration);
     Membership membership = configuration.membership();
-    requests = new RequestTranslator(configuration.clusterId(), membership.members());
+    requests =
+        new RequestTranslator(
+            new ClientIdCodec(configuration.clusterId(), () -> node.getStatus().formerClusterId()),
+            membership.members());
     overloadedResponse =
         requests
             .translateOutcome(0, new Outcome.Unknown(Outcome.Reason.OVERLOADED))

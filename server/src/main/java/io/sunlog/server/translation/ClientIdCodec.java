@@ -5,7 +5,9 @@ import io.sunlog.inventory.Limits;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The text form of a {@link ClientId}: base64url of a version byte, the id, and a checksum that
@@ -17,8 +19,18 @@ public final class ClientIdCodec {
   private static final int TOTAL_BYTES = CHECKED_BYTES + Integer.BYTES;
 
   private final byte[] clusterId;
+  private final Supplier<@Nullable String> formerClusterId;
 
   public ClientIdCodec(String clusterId) {
+    this(clusterId, () -> null);
+  }
+
+  /**
+   * Also accepts the ids of {@code formerClusterId}. They are all older than the restored log, so
+   * they can only fetch a kept result.
+   */
+  public ClientIdCodec(String clusterId, Supplier<@Nullable String> formerClusterId) {
+    this.formerClusterId = formerClusterId;
     this.clusterId = clusterId.getBytes(StandardCharsets.UTF_8);
   }
 
@@ -30,7 +42,7 @@ public final class ClientIdCodec {
   byte[] encodeClientId(ClientId id) {
     ByteBuffer buffer = ByteBuffer.allocate(TOTAL_BYTES);
     buffer.put(VERSION).putLong(id.issueIndex()).putLong(id.randomBits());
-    buffer.putInt(computeChecksum(buffer));
+    buffer.putInt(computeChecksum(clusterId, buffer));
     return Base64.getUrlEncoder().encode(buffer.array());
   }
 
@@ -44,14 +56,23 @@ public final class ClientIdCodec {
     }
     if (buffer.capacity() != TOTAL_BYTES
         || buffer.get() != VERSION
-        || buffer.getInt(CHECKED_BYTES) != computeChecksum(buffer)) {
+        || !(hasChecksum(clusterId, buffer) || isFormerId(buffer))) {
       throw createException(text);
     }
     return new ClientId(buffer.getLong(), buffer.getLong());
   }
 
+  private boolean isFormerId(ByteBuffer buffer) {
+    String formerId = formerClusterId.get();
+    return formerId != null && hasChecksum(formerId.getBytes(StandardCharsets.UTF_8), buffer);
+  }
+
+  private static boolean hasChecksum(byte[] clusterId, ByteBuffer buffer) {
+    return buffer.getInt(CHECKED_BYTES) == computeChecksum(clusterId, buffer);
+  }
+
   @SuppressWarnings("ByteBufferBackingArray") // Both callers create the buffer over a whole array.
-  private int computeChecksum(ByteBuffer buffer) {
+  private static int computeChecksum(byte[] clusterId, ByteBuffer buffer) {
     CRC32C checksum = new CRC32C();
     checksum.update(clusterId);
     checksum.update(buffer.array(), 0, CHECKED_BYTES);

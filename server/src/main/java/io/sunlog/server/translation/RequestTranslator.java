@@ -27,8 +27,12 @@ public final class RequestTranslator {
   }
 
   public RequestTranslator(String clusterId, List<Membership.Member> members) {
+    this(new ClientIdCodec(clusterId), members);
+  }
+
+  public RequestTranslator(ClientIdCodec clientIds, List<Membership.Member> members) {
     regions = members.stream().map(Membership.Member::region).distinct().toList();
-    clientIds = new ClientIdCodec(clusterId);
+    this.clientIds = clientIds;
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.Locale;
 /** Builds the responses that carry no inventory result. */
 public final class Responses {
   public static final String INVALID_ARGUMENT = "invalid_argument";
+  public static final String READ_FAILED = "read_failed";
   public static final String INVALID_CLIENT_ID = "invalid_client_id";
   public static final String TOO_LARGE = "too_large";
   public static final String SEQUENCE_REUSED = "sequence_reused";

@@ -65,6 +65,7 @@ class StalledDiskReadinessTest {
         0,
         0,
         IndexSet.EMPTY,
+        /* formerClusterId= */ null,
         0,
         false,
         List.of(),

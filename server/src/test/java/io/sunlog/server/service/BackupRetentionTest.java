@@ -42,7 +42,7 @@ class BackupRetentionTest {
           new WritingSubscriber(new NodeSession(node, Duration.ofSeconds(60)));
       subscriber.writeCommands(RETENTION_BYTES * 3 / 4);
 
-      new BackupService(node, configuration.membership())
+      new BackupService(node, configuration)
           .streamBackup(BackupRequest.getDefaultInstance(), subscriber);
       subscriber.ended.await();
 

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.fuzz;
 
 import io.sunlog.node.storage.CompressedFeedFuzzTarget;
+import io.sunlog.archive.ArchiveFuzzTarget;
 import io.sunlog.node.storage.StorageFuzzTarget;
 import io.sunlog.node.transport.ConnectionFuzzTarget;
 import java.io.IOException;
@@ -23,7 +24,8 @@ public final class FuzzRunner {
           "snapshot",
           "snapshot-data",
           "identity",
-          "backup");
+          "backup",
+          "archive");
 
   private static FuzzTarget target;
 
@@ -57,6 +59,7 @@ public final class FuzzRunner {
   static FuzzTarget createTarget(String name) throws IOException {
     return switch (name) {
       case "connection" -> new ConnectionFuzzTarget();
+      case "archive" -> new ArchiveFuzzTarget();
       case "message" -> new MessageFuzzTarget();
       case "inventory" -> new InventoryFuzzTarget();
       case "log", "feed", "snapshot", "snapshot-data", "identity" -> new StorageFuzzTarget(name);

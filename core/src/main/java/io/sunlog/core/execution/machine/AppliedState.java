@@ -41,6 +41,10 @@ public final class AppliedState {
    */
   private static final byte FORMAT_VERSION = 4;
 
+  // The flags of a snapshot's optional fields.
+  private static final int HAS_DIGEST = 1;
+  private static final int HAS_FORMER_CLUSTER_ID = 2;
+
   /** A snapshot, {@code whole}, that ends with {@code stateMachine}. */
   private record PagedState(Snapshot whole, PagedSnapshot stateMachine) implements PagedSnapshot {
     @Override
@@ -62,6 +66,7 @@ public final class AppliedState {
   private final ExecutionState executionState;
   private final GrantTable grants;
   private IndexSet lostIndexes = IndexSet.EMPTY;
+  private @Nullable String formerClusterId;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
   private long retentionIndex = 1;
   private int indexWindowSize = Payload.WindowSize.MIN_SIZE;
@@ -121,6 +126,11 @@ public final class AppliedState {
   /** Returns the indexes that restores and recoveries have skipped in this state's history. */
   public IndexSet getLostIndexes() {
     return lostIndexes;
+  }
+
+  /** Returns the cluster whose sessions a restore has kept, or null. */
+  public @Nullable String findFormerClusterId() {
+    return formerClusterId;
   }
 
   /** Returns the first index of the change feed that the cluster keeps. */
@@ -222,7 +232,22 @@ public final class AppliedState {
         getPrefix(),
         findLastEntryDigest(),
         capture,
-        lostIndexes);
+        lostIndexes,
+        formerClusterId);
+  }
+
+  /**
+   * Like {@link #createRestoredSnapshot}, but the clients of the cluster {@code clusterId} keep
+   * their results. This state is unusable afterwards.
+   */
+  public Snapshot convertToRestoredSnapshot(
+      long startIndex, String clusterId, Membership membership) {
+    return assembleRestoredSnapshot(
+        executionState.captureStateMachine(startIndex, logTimeMillis).withLostIndexes(lostIndexes),
+        index,
+        executionState.captureSealedSessions(startIndex - 1),
+        clusterId,
+        membership);
   }
 
   /**
@@ -233,6 +258,16 @@ public final class AppliedState {
    */
   public static Snapshot createRestoredSnapshot(
       StateImage image, long backupIndex, Membership membership) {
+    Snapshot sessions = SessionTable.createExpiredThrough(image.index() - 1).captureSnapshot();
+    return assembleRestoredSnapshot(image, backupIndex, sessions, null, membership);
+  }
+
+  private static Snapshot assembleRestoredSnapshot(
+      StateImage image,
+      long backupIndex,
+      Snapshot sessions,
+      @Nullable String formerClusterId,
+      Membership membership) {
     LogPrefix prefix =
         new LogPrefix(
             new LogPosition(0, image.index()),
@@ -241,11 +276,7 @@ public final class AppliedState {
             List.of());
     ExecutionState.Capture capture =
         new ExecutionState.Capture(
-            null,
-            WallClockOffset.UNKNOWN,
-            OperatorState.EMPTY,
-            SessionTable.createExpiredThrough(image.index() - 1).captureSnapshot(),
-            image.stateMachine());
+            null, WallClockOffset.UNKNOWN, OperatorState.EMPTY, sessions, image.stateMachine());
     return assembleSnapshot(
         new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
         /* retentionIndex= */ 1,
@@ -254,7 +285,8 @@ public final class AppliedState {
         prefix,
         /* lastEntryDigest= */ null,
         capture,
-        LostIndexes.addRange(image.lostIndexes(), backupIndex + 1, image.index()));
+        LostIndexes.addRange(image.lostIndexes(), backupIndex + 1, image.index()),
+        formerClusterId);
   }
 
   private static Snapshot assembleSnapshot(
@@ -265,7 +297,8 @@ public final class AppliedState {
       LogPrefix prefix,
       @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
-      IndexSet lostIndexes) {
+      IndexSet lostIndexes,
+      @Nullable String formerClusterId) {
     List<Snapshot> snapshots =
         List.of(
             captureProtocolState(
@@ -276,7 +309,8 @@ public final class AppliedState {
                 prefix,
                 lastEntryDigest,
                 capture,
-                lostIndexes),
+                lostIndexes,
+                formerClusterId),
             capture.sessions(),
             capture.stateMachine());
     Snapshot whole =
@@ -295,7 +329,8 @@ public final class AppliedState {
       LogPrefix prefix,
       @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
-      IndexSet lostIndexes) {
+      IndexSet lostIndexes,
+      @Nullable String formerClusterId) {
     OperatorState operatorState = capture.operatorState();
     Payload.MemoryBudget budget = capture.budget();
     long wallClockOffsetMillis = capture.wallClockOffset().millis();
@@ -321,9 +356,14 @@ public final class AppliedState {
       }
       output.writeLong(wallClockOffsetMillis);
       LostIndexes.writeIndexes(lostIndexes, output);
-      output.writeBoolean(lastEntryDigest != null);
+      output.writeByte(
+          (lastEntryDigest == null ? 0 : HAS_DIGEST)
+              | (formerClusterId == null ? 0 : HAS_FORMER_CLUSTER_ID));
       if (lastEntryDigest != null) {
         output.writeLong(lastEntryDigest.digest());
+      }
+      if (formerClusterId != null) {
+        output.writeUTF(formerClusterId);
       }
       output.writeLong(confirmedDigest);
     };
@@ -367,8 +407,10 @@ public final class AppliedState {
       operatorState = operatorState.observeEntries(LegacyOperatorState.readAnnouncements(input));
     }
     IndexSet lostIndexes = version >= 3 ? readIndexes(input) : IndexSet.EMPTY;
+    int flags = version >= 4 ? input.readByte() : 0;
     EntryDigest lastEntryDigest =
-        version >= 4 && input.readBoolean() ? new EntryDigest(position, input.readLong()) : null;
+        (flags & HAS_DIGEST) != 0 ? new EntryDigest(position, input.readLong()) : null;
+    String formerClusterId = (flags & HAS_FORMER_CLUSTER_ID) != 0 ? input.readUTF() : null;
     long confirmedDigest = version >= 4 ? input.readLong() : Digests.NONE;
     AppliedState state =
         new AppliedState(
@@ -384,6 +426,7 @@ public final class AppliedState {
     state.indexWindowSize = indexWindowSize;
     state.executionState.enableVersion(clusterVersion);
     state.lostIndexes = lostIndexes;
+    state.formerClusterId = formerClusterId;
     state.confirmedDigest = confirmedDigest;
     state.loadedDigest = lastEntryDigest;
     return state;

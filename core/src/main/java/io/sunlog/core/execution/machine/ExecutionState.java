@@ -170,6 +170,12 @@ public final class ExecutionState {
     return stateMachine.hasCanonicalSnapshot() ? stateMachine.captureSnapshot() : _ -> {};
   }
 
+  /** Captures the sessions after {@link SessionTable#sealThrough}. */
+  Snapshot captureSealedSessions(long issueIndex) {
+    sessions.sealThrough(issueIndex);
+    return sessions.captureSnapshot();
+  }
+
   /** The image includes the executed commands of an incomplete entry after {@code index}. */
   StateImage captureStateMachine(long index, long logTimeMillis) {
     return new StateImage(

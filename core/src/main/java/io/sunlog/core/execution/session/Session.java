@@ -113,6 +113,12 @@ final class Session {
     skipped = skipped.removeBefore(sequence);
   }
 
+  /** Keeps the results, and makes no further sequence executable. */
+  void sealSession() {
+    firstKeptSequence = Long.MAX_VALUE;
+    skipped = SequenceSet.EMPTY;
+  }
+
   long getResultBytes() {
     return getUsedBytes() + (long) resultCount * (RESULT_OVERHEAD_BYTES - HEADER_BYTES);
   }

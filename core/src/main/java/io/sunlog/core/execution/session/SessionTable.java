@@ -173,6 +173,16 @@ public final class SessionTable {
     highestEvictedIssueIndex = Math.max(highestEvictedIssueIndex, issueIndex);
   }
 
+  /** Like {@link #expireThrough}, but a resent write still gets its kept result. */
+  public void sealThrough(long issueIndex) {
+    for (int slot = 0; slot < slots.getSlotCount(); slot++) {
+      if (slots.findSession(slot) != null) {
+        slots.getWritableSession(slot).sealSession();
+      }
+    }
+    highestEvictedIssueIndex = Math.max(highestEvictedIssueIndex, issueIndex);
+  }
+
   public Snapshot captureSnapshot() {
     long capturedIssueIndex = highestEvictedIssueIndex;
     int slotCount = slots.getSlotCount();

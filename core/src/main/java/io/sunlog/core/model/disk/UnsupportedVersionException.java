@@ -11,6 +11,11 @@ public final class UnsupportedVersionException extends IOException {
     super(message);
   }
 
+  /** Returns this refusal with the {@code path} of the file that has the version. */
+  public UnsupportedVersionException withFile(String path) {
+    return new UnsupportedVersionException(getMessage() + " for " + path);
+  }
+
   /** Throws unless {@code supported} includes the version {@code enabled} of {@code source}. */
   public static void requireSupport(String source, ClusterVersion enabled, ClusterVersion supported)
       throws UnsupportedVersionException {

@@ -1,0 +1,163 @@
+package io.sunlog.archive.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A file for each object, with mode 0600. The file system must have hard links. */
+public final class DirectoryStore implements ObjectStore {
+  private static final String TEMPORARY_DIRECTORY = "tmp";
+
+  /** An older temporary file belongs to a process that was killed. */
+  private static final Duration MAX_TEMPORARY_AGE = Duration.ofHours(1);
+
+  private final Path root;
+  private final AtomicBoolean written = new AtomicBoolean();
+
+  /** The first write creates {@code root}, whose parent must exist. */
+  public DirectoryStore(Path root) throws IOException {
+    if (Files.exists(root) && !Files.isDirectory(root)) {
+      throw new IOException(root + " is a file, but an archive is a directory");
+    }
+    if (!Files.exists(root) && !Files.isDirectory(getParent(root))) {
+      throw new IOException("the parent directory of " + root + " does not exist");
+    }
+    this.root = root;
+  }
+
+  @Override
+  public String getLocation(String key) {
+    return root.resolve(key).toString();
+  }
+
+  @Override
+  public byte @Nullable [] readObject(String key) throws IOException {
+    try (InputStream input = Files.newInputStream(root.resolve(key))) {
+      return input.readNBytes(MAX_OBJECT_BYTES);
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException e) {
+      throw createFailure("read", key, e);
+    }
+  }
+
+  @Override
+  public boolean createObject(String key, byte[] content) throws IOException {
+    return writeFile(key, content, /* replaces= */ false);
+  }
+
+  @Override
+  public void replaceObject(String key, byte[] content) throws IOException {
+    writeFile(key, content, /* replaces= */ true);
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    Files.deleteIfExists(root.resolve(key));
+  }
+
+  @Override
+  public List<String> listNames(String directory, String afterName, String beforeName)
+      throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(directory))) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.compareTo(afterName) > 0 && name.compareTo(beforeName) < 0)
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (IOException | UncheckedIOException e) {
+      throw createFailure("list", directory, e);
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private boolean writeFile(String key, byte[] content, boolean replaces) throws IOException {
+    Path file = root.resolve(key);
+    try {
+      Path temporary = createTemporaryFile();
+      try {
+        try (FileChannel channel =
+            FileChannel.open(Files.write(temporary, content), StandardOpenOption.WRITE)) {
+          channel.force(true);
+        }
+        createDirectory(getParent(file));
+        if (replaces) {
+          Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        } else {
+          // Unlike a rename, a link fails atomically if the name exists.
+          Files.createLink(file, temporary);
+        }
+        return true;
+      } catch (FileAlreadyExistsException _) {
+        return false;
+      } finally {
+        Files.deleteIfExists(temporary);
+        if (Files.exists(file)) {
+          syncDirectory(getParent(file));
+        }
+      }
+    } catch (IOException e) {
+      throw createFailure("write", key, e);
+    }
+  }
+
+  private Path createTemporaryFile() throws IOException {
+    Path directory = root.resolve(TEMPORARY_DIRECTORY);
+    if (!written.get()) {
+      // A later write does not create it again: its volume may have been unmounted.
+      createDirectory(root);
+      written.set(true);
+      Instant minTime = Instant.now().minus(MAX_TEMPORARY_AGE);
+      for (String name : listNames(TEMPORARY_DIRECTORY)) {
+        Path file = directory.resolve(name);
+        if (file.toFile().lastModified() < minTime.toEpochMilli() && file.toFile().exists()) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+    createDirectory(directory);
+    return Files.createTempFile(directory, null, null);
+  }
+
+  private static synchronized void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Files.createDirectory(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncDirectory(getParent(directory));
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+
+  private IOException createFailure(String operation, String key, Exception cause) {
+    return new IOException("cannot %s %s: %s".formatted(operation, getLocation(key), cause), cause);
+  }
+}

@@ -1,0 +1,107 @@
+package io.sunlog.node.archive;
+
+import io.sunlog.core.model.log.LogPosition;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The elements of an archive's streams. Both start with an {@link Origin}. A feed then repeats a
+ * backup's feed records and a {@link Checkpoint}. A base has a {@link BaseStart} and its chunks.
+ */
+public final class ArchiveStreams {
+  public static final int MAX_CHUNK_BYTES = 2 << 20;
+
+  private static final int MAGIC = 0x534c4153;
+  private static final int VERSION = 1;
+
+  private ArchiveStreams() {}
+
+  /** The owner of the data. */
+  public record Origin(String clusterId, String stateMachineName) {
+    public void writeTo(DataOutputStream output) throws IOException {
+      output.writeInt(MAGIC);
+      output.writeInt(VERSION);
+      output.writeUTF(clusterId);
+      output.writeUTF(stateMachineName);
+    }
+
+    public static Origin readFrom(DataInputStream input) throws IOException {
+      if (input.readInt() != MAGIC || input.readInt() != VERSION) {
+        throw new IOException("the data is from a release without archive format " + VERSION);
+      }
+      return new Origin(input.readUTF(), input.readUTF());
+    }
+  }
+
+  /**
+   * Says that the preceding records include every write that was acknowledged before one instant.
+   *
+   * @param index the end of the log at that instant, or later
+   * @param elapsedNanos that instant, counted from the start of the stream
+   * @param wallTimeMillis that instant on the replica's wall clock
+   */
+  public record Checkpoint(long index, long elapsedNanos, long wallTimeMillis) {
+    void writeTo(DataOutputStream output) throws IOException {
+      output.writeLong(index);
+      output.writeLong(elapsedNanos);
+      output.writeLong(wallTimeMillis);
+    }
+
+    public static Checkpoint readFrom(DataInputStream input) throws IOException {
+      return new Checkpoint(input.readLong(), input.readLong(), input.readLong());
+    }
+  }
+
+  /** The position of a base, and the replica's wall clock at its capture. */
+  public record BaseStart(LogPosition position, long wallTimeMillis) {
+    void writeTo(DataOutputStream output) throws IOException {
+      output.writeLong(position.term());
+      output.writeLong(position.index());
+      output.writeLong(wallTimeMillis);
+    }
+
+    public static BaseStart readFrom(DataInputStream input) throws IOException {
+      return new BaseStart(new LogPosition(input.readLong(), input.readLong()), input.readLong());
+    }
+  }
+
+  /** The next {@code length} bytes of a base. {@code bytes} is null if the archive has them. */
+  public record Chunk(ChunkHash hash, int length, byte @Nullable [] bytes) {
+    void writeTo(DataOutputStream output) throws IOException {
+      output.writeInt(length);
+      hash.writeTo(output);
+      output.writeBoolean(bytes != null);
+      if (bytes != null) {
+        output.write(bytes, 0, length);
+      }
+    }
+
+    static void writeEnd(DataOutputStream output) throws IOException {
+      output.writeInt(0);
+    }
+
+    /** Returns null at the end of the base. */
+    public static @Nullable Chunk readFrom(DataInputStream input) throws IOException {
+      int length = input.readInt();
+      if (length == 0) {
+        return null;
+      }
+      if (length < 0 || length > MAX_CHUNK_BYTES) {
+        throw new IOException(
+            "a chunk has %d bytes; expected 1 to %d".formatted(length, MAX_CHUNK_BYTES));
+      }
+      ChunkHash hash = ChunkHash.readFrom(input);
+      if (!input.readBoolean()) {
+        return new Chunk(hash, length, null);
+      }
+      byte[] bytes = new byte[length];
+      input.readFully(bytes);
+      if (!ChunkHash.computeHash(bytes, length).equals(hash)) {
+        throw new IOException("the received chunk " + hash.hex() + " has another SHA-256");
+      }
+      return new Chunk(hash, length, bytes);
+    }
+  }
+}
