@@ -1,5 +1,6 @@
 package io.sunlog.server;
 
+import io.sunlog.node.FeedUnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
@@ -73,15 +74,29 @@ class FeedFailureCountTest implements StreamObserver<Response> {
     assertThat(reasons.take()).isEqualTo("overloaded");
     assertThat(getCount(Outcome.Reason.OVERLOADED)).isOne();
 
-    Snapshot unreadable =
-        _ -> {
-          throw new IOException("the state is unreadable");
-        };
-    fixture.node.backup.complete(
-        new Backup("test", Instant.EPOCH, new StateImage(1, 0, 1, unreadable), null));
+    failBackup(new FeedUnavailableException(1));
 
     assertThat(reasons.take()).isEqualTo("timeout");
     assertThat(getCount(Outcome.Reason.TIMEOUT)).isOne();
+  }
+
+  @Test
+  void backupThatMeetsDamageIsNoTimeout() throws Exception {
+    stub.streamBackup(BackupRequest.getDefaultInstance(), this);
+
+    failBackup(new IOException("snapshot-data-1 is corrupt"));
+
+    assertThat(reasons.take()).isEqualTo("read_failed");
+    assertThat(getCount(Outcome.Reason.TIMEOUT)).isZero();
+  }
+
+  private void failBackup(IOException failure) {
+    Snapshot unreadable =
+        _ -> {
+          throw failure;
+        };
+    fixture.node.backup.complete(
+        new Backup("test", Instant.EPOCH, new StateImage(1, 0, 1, unreadable), null));
   }
 
   @Override
