@@ -20,6 +20,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A SeaweedFS process on loopback, with the bucket "sales". */
 final class S3Server implements AutoCloseable {
@@ -82,7 +83,7 @@ final class S3Server implements AutoCloseable {
       Conditions.waitUntil(
           () -> {
             assertThat(process.isAlive()).as(Files.readString(log)).isTrue();
-            return tryFirstWrite(client);
+            return isConditionRefused(client);
           });
     } catch (RuntimeException | AssertionError e) {
       close();
@@ -102,16 +103,18 @@ final class S3Server implements AutoCloseable {
     socketFiles.forEach(File::delete);
   }
 
-  private static boolean tryFirstWrite(S3Client client) {
+  /** The server's locks for conditional writes are ready about 13 s after its start. */
+  private static boolean isConditionRefused(S3Client client) {
     try {
       if (client.listBuckets().buckets().isEmpty()) {
         client.createBucket(request -> request.bucket("sales"));
       }
       client.putObject(
-          request -> request.bucket("sales").key("probe"), RequestBody.fromBytes(new byte[1]));
-      return true;
-    } catch (SdkException starting) {
+          request -> request.bucket("sales").key("probe").ifNoneMatch("*"),
+          RequestBody.fromBytes(new byte[1]));
       return false;
+    } catch (SdkException e) {
+      return e instanceof S3Exception refusal && refusal.statusCode() == 412;
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.sunlog.server;
 
-import io.sunlog.node.FeedUnavailableException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
@@ -11,6 +10,7 @@ import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.node.Backup;
+import io.sunlog.node.FeedUnavailableException;
 import io.sunlog.statemachine.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;

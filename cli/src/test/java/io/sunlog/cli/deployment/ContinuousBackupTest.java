@@ -32,7 +32,8 @@ class ContinuousBackupTest {
   @Test
   void followServesTheAlertsMetricsAndRestoreStopsAtTheIndex() throws Exception {
     String archive = directory.resolve("archive").toString();
-    String metricsAddress = "127.0.0.1:" + LoopbackAddresses.findUnusedAddresses(1).getFirst().getPort();
+    String metricsAddress =
+        "127.0.0.1:" + LoopbackAddresses.findUnusedAddresses(1).getFirst().getPort();
     long keptIndex;
     try (TestDeployment source = new TestDeployment(directory.resolve("source"), 1)) {
       source.writeFiles("");
@@ -41,7 +42,11 @@ class ContinuousBackupTest {
       Process process =
           CommandProcesses.createProcessBuilder(
                   List.of(
-                      "backup", archive, "--follow", "--keep=30d", "--metrics-listen=" + metricsAddress,
+                      "backup",
+                      archive,
+                      "--follow",
+                      "--keep=30d",
+                      "--metrics-listen=" + metricsAddress,
                       "--endpoints=" + source.getAddress(0, Transport.STREAM),
                       "--ca-file=" + source.getCaFile(),
                       "--token-file=" + source.getTokenFile("admin")),
@@ -49,11 +54,15 @@ class ContinuousBackupTest {
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
       try {
-        assertThat(process.inputReader().readLine()).startsWith(archive + " has cluster test through index ");
+        assertThat(process.inputReader().readLine())
+            .startsWith(archive + " has cluster test through index ");
         keptIndex = createEvent(client, "kept");
         long lastIndex = createEvent(client, "undone");
         TestDeployment.waitUntil(
-            () -> readMetrics(metricsAddress).contains("sunlog_archive_last_index{cluster_id=\"test\"} " + lastIndex + ".0"));
+            () ->
+                readMetrics(metricsAddress)
+                    .contains(
+                        "sunlog_archive_last_index{cluster_id=\"test\"} " + lastIndex + ".0"));
         assertThat(readMetrics(metricsAddress))
             .contains(
                 Pattern.compile("sunlog_archive_\\w+")
@@ -68,13 +77,20 @@ class ContinuousBackupTest {
       }
     }
 
-    assertThat(Execution.executeCommand("restore", archive, "--verify").output()).contains("cluster  test", "range    ", "damage   none");
+    assertThat(Execution.executeCommand("restore", archive, "--verify").output())
+        .contains("cluster  test", "range    ", "damage   none");
     try (TestDeployment target = new TestDeployment(directory.resolve("target"), 1)) {
-      target.executeInit(target.formatDocument().replace("cluster_id: test", "cluster_id: restored"));
+      target.executeInit(
+          target.formatDocument().replace("cluster_id: test", "cluster_id: restored"));
       String configuration = "--config=" + target.getReplicaFile(0, "sunlog.yaml");
-      assertThat(Execution.executeCommand("restore", archive, configuration, "--to-time=2001-01-01T00:00+09:00").error())
+      assertThat(
+              Execution.executeCommand(
+                      "restore", archive, configuration, "--to-time=2001-01-01T00:00+09:00")
+                  .error())
           .contains("cannot restore the time 2000-12-31T15:00:00Z; it has the indexes ");
-      assertThat(Execution.executeCommand("restore", archive, configuration, "--to-index=" + keptIndex).output())
+      assertThat(
+              Execution.executeCommand("restore", archive, configuration, "--to-index=" + keptIndex)
+                  .output())
           .startsWith("restored cluster test at index " + keptIndex);
       target.startServer(0);
       var inventory = target.connectAdmin(Transport.STREAM).getInventory();
@@ -108,7 +124,10 @@ class ContinuousBackupTest {
   }
 
   private static long createEvent(SunlogClient client, String eventId) {
-    var event = CreateEventRequest.newBuilder().setEventId(eventId).addSections(Section.newBuilder().setName("floor").setSeats(10));
+    var event =
+        CreateEventRequest.newBuilder()
+            .setEventId(eventId)
+            .addSections(Section.newBuilder().setName("floor").setSeats(10));
     var result = client.getInventory().createEvent(event.build());
     result.getValueOrThrow();
     return result.getIndex();

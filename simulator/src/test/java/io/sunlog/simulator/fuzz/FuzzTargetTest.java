@@ -46,7 +46,7 @@ final class FuzzTargetTest {
     "snapshot, more data files than bytes, 40, 7f, false",
     "snapshot, missing data file, 41, 02, false",
     "snapshot-data, header without fields, 0, 00000008, false",
-    "snapshot-data, newer cluster version, 41, 7f, false",
+    "snapshot-data, newer cluster version, 40, 047f, false",
     "snapshot-data, unknown content version, 40, 09, false",
     "snapshot-data, unknown policy setting, 113, 00, false"
   })
