@@ -1,7 +1,7 @@
 package io.sunlog.simulator.fuzz;
 
-import io.sunlog.node.storage.CompressedFeedFuzzTarget;
 import io.sunlog.archive.ArchiveFuzzTarget;
+import io.sunlog.node.storage.CompressedFeedFuzzTarget;
 import io.sunlog.node.storage.StorageFuzzTarget;
 import io.sunlog.node.transport.ConnectionFuzzTarget;
 import java.io.IOException;
