@@ -161,14 +161,11 @@ public final class FailureDetector {
             || terms.getLeaderSilenceNanos() >= computeSharedAllowanceNanos());
   }
 
-  public boolean isHandoffPending() {
-    return handoffTarget != Membership.NO_REPLICA;
-  }
-
   /** Returns whether every follower that has lost the leader should have reported that by now. */
   public boolean areSuspicionsOverdue() {
     long arrivalNanos =
         SILENCE_TIMEOUT_NANOS
+            + computeTakeoverNanos()
             + peers.getLongestRoundTripNanos(context.getPeerSet())
             + Timeouts.HEARTBEAT_INTERVAL_NANOS;
     return terms.getLeaderSilenceNanos() >= Math.max(Timeouts.CONTACT_TIMEOUT_NANOS, arrivalNanos);
@@ -325,6 +322,8 @@ public final class FailureDetector {
 
   /** Returns by how much a pending handoff may delay the next leader's message. */
   private long computeTakeoverNanos() {
-    return isHandoffPending() ? peers.getLongestRoundTripNanos(context.getPeerSet()) : 0;
+    return handoffTarget == Membership.NO_REPLICA
+        ? 0
+        : peers.getLongestRoundTripNanos(context.getPeerSet());
   }
 }

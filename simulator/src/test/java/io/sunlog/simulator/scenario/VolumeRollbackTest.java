@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -127,6 +129,29 @@ class VolumeRollbackTest extends CrashedHoldersScenario {
     cluster.runFor(ofSeconds(10));
 
     assertNoReadIsAnswered(SEOUL, LONDON_1);
+  }
+
+  /** Every disk and watermark is as if the sale had not happened, and no copy of it is left. */
+  @Test
+  void threeRolledBackHoldersWithOutdatedMarksDoNotSellTheSeatAgain() {
+    startCluster();
+    List<SimulatedReplica> holders = cluster.getReplicas().subList(TOKYO_1, SEOUL + 1);
+    List<MemoryFileSystem> backups = holders.stream().map(SimulatedReplica::copyDisk).toList();
+    sellSeat(TOKYO_1, OTHER_SEAT);
+    cluster.runFor(ofSeconds(1));
+    List<MemoryFileSystem> outdatedMarks =
+        holders.stream().map(holder -> holder.getRuntimeDirectory().copy()).toList();
+    sellSeatAndKillHolders();
+    for (SimulatedReplica holder : holders) {
+      holder.rollBackVolume(backups.get(holder.getIndex()));
+      holder.setRuntimeDirectory(outdatedMarks.get(holder.getIndex()));
+    }
+
+    holders.forEach(SimulatedReplica::startProcess);
+    cluster.runFor(ofSeconds(10));
+
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
   }
 
   @Test

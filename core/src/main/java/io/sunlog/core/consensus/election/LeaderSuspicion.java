@@ -112,17 +112,12 @@ public final class LeaderSuspicion {
         : null;
   }
 
-  /**
-   * One follower that still hears the leader delays a ballot until its suspicion is overdue. During
-   * a handoff it may only lack that entry, which the failed target was to relay.
-   */
+  /** One follower that still hears the leader delays a ballot until its suspicion is overdue. */
   private boolean isEnoughForBallot(int suspicionCount) {
     Membership membership = context.getMembership();
     return suspicionCount >= membership.getFastElectionQuorum()
         || (suspicionCount >= membership.getElectionQuorum()
-            && (!isFastQuorumAvailable()
-                || detector.isHandoffPending()
-                || detector.areSuspicionsOverdue()));
+            && (!isFastQuorumAvailable() || detector.areSuspicionsOverdue()));
   }
 
   /** A ballot deposes the leader, so it must not start if this replica would refuse it. */
