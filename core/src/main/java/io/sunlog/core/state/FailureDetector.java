@@ -171,6 +171,11 @@ public final class FailureDetector {
     return terms.getLeaderSilenceNanos() >= Math.max(Timeouts.CONTACT_TIMEOUT_NANOS, arrivalNanos);
   }
 
+  /** Returns whether the data stream of {@code peer} has closed since it was last heard. */
+  public boolean hasClosedStream(int peer) {
+    return ReplicaSets.contains(closedStreams, peer);
+  }
+
   /** Returns whether {@code peer} is a voter with no sign of a failure, stall or long delay. */
   public boolean isPromptVoter(int peer) {
     return peers.isHealthy(peer)
@@ -184,7 +189,7 @@ public final class FailureDetector {
     return peers.isConnected(peer)
         || getAwaitedStallNanos(peer) > 0
         || (!peers.isExcluded(peer)
-            && !ReplicaSets.contains(closedStreams, peer)
+            && !hasClosedStream(peer)
             && peers.hasRepliedWithin(peer, computeSharedAllowanceNanos()));
   }
 

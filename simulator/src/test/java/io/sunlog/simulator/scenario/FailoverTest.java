@@ -94,6 +94,18 @@ class FailoverTest extends Scenario {
     assertFirstCommitWithin(ofMillis(maxMillis));
   }
 
+  /** The target's neighbor gets its entries through the target, and so misses the handoff. */
+  @ParameterizedTest
+  @CsvSource({"0, 7, 430", "3, 0, 400", "7, 3, 330"})
+  void writesResumeAfterAHandoffsTargetIsKilled(int target, int leader, int maxMillis) {
+    builder.setPolicy(TuningPolicy.AUTOMATIC);
+    startLoadedCluster(leader);
+    controller.setLeader(target);
+    cluster.awaitEvent(HANDOFF_STARTED);
+    getReplica(target).killProcess();
+    assertFirstCommitWithin(ofMillis(maxMillis));
+  }
+
   @Test
   void stallOfOneFollowerDelaysNoElection() {
     startLoadedCluster(TOKYO_1);

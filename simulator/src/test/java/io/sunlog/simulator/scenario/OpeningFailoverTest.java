@@ -45,16 +45,6 @@ class OpeningFailoverTest extends Scenario {
     assertSaleRecovers(ofMillis(280), ofMillis(21));
   }
 
-  /** The target's neighbor gets its entries through the target, and so misses the handoff. */
-  @Test
-  void followerThatLacksTheHandoffDoesNotDelayTheElection() {
-    int leader = cluster.awaitEvent(HANDOFF_STARTED).replica();
-
-    getReplica(cluster.getStatus(leader).handoffTarget()).killProcess();
-
-    assertSaleRecovers(ofMillis(380), ofMillis(21));
-  }
-
   @Test
   void leaderFollowsTheBuyersOfARegionThatFailsDuringItsHandoff() {
     cluster.awaitEvent(HANDOFF_STARTED);

@@ -38,7 +38,9 @@ final class RelaySelector {
     peers = local.peers();
   }
 
-  /** Returns each follower whose relay has not delivered in time to direct appends. */
+  /**
+   * Returns each follower whose relay has failed, or has not delivered in time, to direct appends.
+   */
   void stopFailedRelays(boolean leading) {
     // After a handoff, followers acknowledge to the former leader only in reply to its heartbeats.
     long marginNanos =
@@ -48,6 +50,7 @@ final class RelaySelector {
       if (relay != null
           && (!areAligned(progress, relay)
               || progress.getDirectNextIndex() <= local.log().getBase().index()
+              || local.detector().hasClosedStream(relay.follower)
               || isLate(progress, marginNanos)
               || isLate(relay, marginNanos))) {
         progress.stopRelay();
