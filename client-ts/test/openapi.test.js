@@ -80,6 +80,13 @@ test('the responses of a sale conform to the document', async () => {
   assert.equal((await callAndValidate('executeTransaction', { writes }, 'rejected')).failed_write, 0);
   const { entries } = await callAndValidate('readLog', { from: index, event: event.event_id });
   assert.deepEqual(entries.flatMap(listAppliedWrites).map(({ result }) => result.seats), [[12], [13]]);
+  await callAndValidate('setChannel', { ...event, name: 'fans', from: 14, count: 2, code_required: true });
+  await callAndValidate('setAccessCodes', { ...event, codes: ['early'], channel: 'fans', max_uses: 2 });
+  const presold = await callAndValidate('createOrder', { ...ada, count: 2, access_code: 'early' });
+  const moved = await callAndValidate('transferOrder', { ...ada, order_id: presold.order_id, to_buyer: 'bob', seats: [15] });
+  await callAndValidate('checkIn', { ...event, order_id: moved.order_id, gate: 'north' });
+  assert.deepEqual((await callAndValidate('getOrder', { ...event, order_id: moved.order_id })).checked_in_seats, [15]);
+  for (const name of ['listChannels', 'listAccessCodes']) await callAndValidate(name, event);
   await callAndValidate('appendRecord', { data: 'eA==' });
   const append = { stream: 'conformance', expected_index: 0, data: 'eA==' };
   const { last_index } = await callAndValidate('appendRecord', append);

@@ -42,8 +42,8 @@ final class ChannelModel {
     long channelCount = channels.size() - 1;
     return channelCount == 0
         ? 0
-        : Math.min(layout.getSeatCount(), 1_000_000)
-            + channelCount * (1024 + 32L * layout.sections.size() + layout.getSeatCount() / 32)
+        : Math.min(layout.getSeatCount(), 1_000_000L)
+            + channelCount * (1024 + 32L * layout.sections.size() + layout.getSeatCount() / 32L)
             + codeBytes;
   }
 

@@ -170,17 +170,7 @@ final class Channels {
   List<ChannelSummary> summarizeChannels(SeatMap seats) {
     int[][] counts = new int[settings.size()][4];
     for (int word = 0; word * PLANE_COUNT < planes.length; word++) {
-      for (long rest = getAssignedBits(word); rest != 0; ) {
-        int number = getChannelOfSeat(word * Long.SIZE + Long.numberOfTrailingZeros(rest));
-        long members = getMemberBits(word, number);
-        long sold = seats.getSoldBits(word);
-        long blocked = seats.getBlockedBits(word);
-        counts[number][0] += Long.bitCount(members);
-        counts[number][1] += Long.bitCount(members & seats.getTakenBits(word) & ~sold & ~blocked);
-        counts[number][2] += Long.bitCount(members & sold);
-        counts[number][3] += Long.bitCount(members & blocked);
-        rest &= ~members;
-      }
+      countMembers(seats, word, getAssignedBits(word), 0, PUBLIC, counts);
     }
     counts[PUBLIC] = seats.listTotals();
     for (int number = 1; number < counts.length; number++) {
@@ -219,6 +209,31 @@ final class Channels {
     Limits.checkRange("the number of channels", getCount(), 1, Limits.MAX_CHANNELS);
     planes = reader.finishMessage(reader.readIds());
     Limits.checkRange("the length of an incomplete word", planes.length % PLANE_COUNT, 0, 0);
+  }
+
+  /**
+   * Adds {@code members} of {@code word} to their channels' {@code counts}. The bits of their
+   * channel numbers below {@code plane} are {@code number}. Each call splits them by one more bit.
+   */
+  private void countMembers(
+      SeatMap seats, int word, long members, int plane, int number, int[][] counts) {
+    long rest = members;
+    for (int next = plane; next < PLANE_COUNT && rest != 0; next++) {
+      long withBit = rest & planes[word * PLANE_COUNT + next];
+      if (withBit != 0) {
+        countMembers(seats, word, withBit, next + 1, number | 1 << next, counts);
+        rest &= ~withBit;
+      }
+    }
+    if (rest != 0) {
+      long sold = seats.getSoldBits(word);
+      long blocked = seats.getBlockedBits(word);
+      int[] count = counts[number];
+      count[0] += Long.bitCount(rest);
+      count[1] += Long.bitCount(rest & seats.getTakenBits(word) & ~sold & ~blocked);
+      count[2] += Long.bitCount(rest & sold);
+      count[3] += Long.bitCount(rest & blocked);
+    }
   }
 
   private void prepareChange() {

@@ -31,8 +31,9 @@ final class TicketStates {
 
   /** Returns the states of {@code seats}. {@code codeNumber} takes those not in {@code source}. */
   static int[] selectStates(Reservation source, int[] seats, int codeNumber) {
-    if (source.ticketStates().length == 0 && codeNumber == 0) {
-      return NONE;
+    if ((source.ticketStates().length == 0 && codeNumber == 0)
+        || Arrays.equals(seats, source.seats())) {
+      return source.ticketStates();
     }
     int[] states = new int[seats.length];
     int union = 0;
@@ -44,11 +45,15 @@ final class TicketStates {
     return union == 0 ? NONE : states;
   }
 
-  /** Returns the states of {@code order} after the check-in of {@code seats}, which it has. */
+  /** Returns the states of {@code order} after the check-in of its ascending {@code seats}. */
   static int[] addCheckIns(Reservation order, int[] seats) {
     int[] states = Arrays.copyOf(order.ticketStates(), order.seats().length);
+    int position = 0;
     for (int seat : seats) {
-      states[Arrays.binarySearch(order.seats(), seat)] |= CHECKED_IN;
+      while (order.seats()[position] != seat) {
+        position++;
+      }
+      states[position] |= CHECKED_IN;
     }
     return states;
   }

@@ -1,5 +1,6 @@
 package io.sunlog.examples.checkout;
 
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -209,7 +210,11 @@ record Checkout(
     if (orderId.startsWith(FAILED)) {
       return failure;
     }
-    var request = ReadLogRequest.newBuilder().setFrom(parseIndex(orderId)).setLimit(1);
+    var request =
+        ReadLogRequest.newBuilder()
+            .setFeedVersion(FeedEntries.LATEST_VERSION)
+            .setFrom(parseIndex(orderId))
+            .setLimit(1);
     Result<LogPage> result = client.getInventory().readLog(request.build());
     LogPage page = result.response().getLogPage();
     if (page.hasLostAfter() || hasRecovery(page)) {
@@ -228,7 +233,10 @@ record Checkout(
    */
   private String classifyLostOrder(String lostOrderId, String failure) {
     var request =
-        ReadLogRequest.newBuilder().setEvent(cart.eventId()).setFrom(parseIndex(lostOrderId));
+        ReadLogRequest.newBuilder()
+            .setFeedVersion(FeedEntries.LATEST_VERSION)
+            .setEvent(cart.eventId())
+            .setFrom(parseIndex(lostOrderId));
     long lastIndex = Long.MAX_VALUE;
     boolean isComplete = true;
     while (request.getFrom() <= lastIndex) {
@@ -242,8 +250,10 @@ record Checkout(
         lastIndex = Math.min(lastIndex, result.getIndex());
       }
       for (LogEntry entry : page.getEntriesList()) {
-        if (isOwnPurchase(entry.getWrite())) {
-          return entry.getWrite().getResult().getOrderResult().getOrderId();
+        for (WriteEntry write : FeedEntries.listAppliedWrites(entry)) {
+          if (isOwnPurchase(write)) {
+            return write.getResult().getOrderResult().getOrderId();
+          }
         }
       }
       request.setFrom(page.getNextIndex());
@@ -260,6 +270,7 @@ record Checkout(
     var purchase = write.getRequest().getPurchaseHold();
     boolean isOrder = write.getRequest().hasCreateOrder();
     return write.getResult().hasOrderResult()
+        && cart.eventId().equals(isOrder ? order.getEventId() : purchase.getEventId())
         && cart.buyer().equals(isOrder ? order.getBuyer() : purchase.getBuyer())
         && cart.id().equals(isOrder ? order.getPaymentReference() : purchase.getPaymentReference());
   }
