@@ -18,6 +18,8 @@ public final class StalenessField {
       case LIST_EVENTS -> request.getListEvents().getMaxStalenessMs();
       case LIST_CHANNELS -> request.getListChannels().getMaxStalenessMs();
       case LIST_ACCESS_CODES -> request.getListAccessCodes().getMaxStalenessMs();
+      case GET_GROUP -> request.getGetGroup().getMaxStalenessMs();
+      case LIST_BUYER_ORDERS -> request.getListBuyerOrders().getMaxStalenessMs();
       case GET_HOLD -> request.getGetHold().getMaxStalenessMs();
       case GET_ORDER -> request.getGetOrder().getMaxStalenessMs();
       case LIST_HOLDS -> request.getListHolds().getMaxStalenessMs();

@@ -38,6 +38,9 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
           CANCEL_EVENT,
           UPDATE_EVENT,
           EXCHANGE_SEATS,
+          DELETE_GROUP,
+          UPDATE_GROUP,
+          CREATE_GROUP,
           EXECUTE_TRANSACTION,
           APPEND_RECORD ->
           true;
@@ -150,6 +153,21 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       }
       case EXCHANGE_SEATS -> {
         var write = request.getExchangeSeats();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case CREATE_GROUP -> {
+        var write = request.getCreateGroup();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case UPDATE_GROUP -> {
+        var write = request.getUpdateGroup();
+        yield new WriteIdentity(
+            write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
+      }
+      case DELETE_GROUP -> {
+        var write = request.getDeleteGroup();
         yield new WriteIdentity(
             write.getClientId(), write.getSequence(), write.getFirstUnansweredSequence());
       }
@@ -289,6 +307,24 @@ public record WriteIdentity(String clientId, long sequence, long firstUnanswered
       case EXCHANGE_SEATS ->
           builder
               .getExchangeSeatsBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case CREATE_GROUP ->
+          builder
+              .getCreateGroupBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case UPDATE_GROUP ->
+          builder
+              .getUpdateGroupBuilder()
+              .setClientId(clientId)
+              .setSequence(sequence)
+              .setFirstUnansweredSequence(firstUnansweredSequence);
+      case DELETE_GROUP ->
+          builder
+              .getDeleteGroupBuilder()
               .setClientId(clientId)
               .setSequence(sequence)
               .setFirstUnansweredSequence(firstUnansweredSequence);

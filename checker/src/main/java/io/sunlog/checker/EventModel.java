@@ -11,6 +11,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one event in the model. */
@@ -28,6 +29,7 @@ final class EventModel {
   SeatStates seats;
   boolean onSale;
   boolean cancelled;
+  @Nullable GroupModel group;
 
   // The schedule. Each field is empty if it is absent.
   String opensAt;
@@ -86,8 +88,28 @@ final class EventModel {
   }
 
   boolean exceedsBuyerLimit(String buyer, int addedSeatCount) {
-    return maxSeatsPerBuyer != 0
-        && seatCountByBuyer.getOrDefault(buyer, 0) + addedSeatCount > maxSeatsPerBuyer;
+    return (maxSeatsPerBuyer != 0 && countSeats(buyer) + addedSeatCount > maxSeatsPerBuyer)
+        || (group != null && group.exceedsLimit(buyer, addedSeatCount));
+  }
+
+  /** Valid only while the event has a limit or a group. */
+  int countSeats(String buyer) {
+    return seatCountByBuyer.getOrDefault(buyer, 0);
+  }
+
+  void setGroup(@Nullable GroupModel next) {
+    if (group != null) {
+      group.events.remove(id);
+    }
+    group = next;
+    if (next != null) {
+      next.events.put(id, this);
+      seatCountByBuyer.clear();
+      Stream.concat(holds.values().stream(), orders.values().stream())
+          .forEach(
+              booking ->
+                  seatCountByBuyer.merge(booking.buyer(), booking.seats().length, Integer::sum));
+    }
   }
 
   boolean hasExpired(String holdId) {
@@ -139,7 +161,7 @@ final class EventModel {
       channels.addUses(code, sign);
     }
     bookingBytes += (long) sign * booking.getModelledBytes();
-    if (maxSeatsPerBuyer != 0) {
+    if (maxSeatsPerBuyer != 0 || group != null) {
       seatCountByBuyer.merge(booking.buyer(), sign * booking.seats().length, Integer::sum);
     }
   }

@@ -8,6 +8,7 @@ import io.sunlog.api.v1.AddedSections;
 import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.Category;
 import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateGroupRequest;
 import io.sunlog.api.v1.ExpiryEntry;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -16,7 +17,7 @@ import io.sunlog.api.v1.TransactionResult;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ public final class InventoryModel {
   static final String BUDGET_REASON = "memory_budget_exceeded";
 
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
+  private static final int MAX_GROUPS = 100_000;
   private static final int MAX_TRANSACTION_WRITES = 100;
   private static final int MAX_SECTIONS_PER_EVENT = 4096;
   private static final int MAX_CATEGORIES_PER_EVENT = 60;
@@ -45,6 +47,7 @@ public final class InventoryModel {
 
   private final Map<String, EventModel> events = new HashMap<>();
   private final StreamModel streams = new StreamModel();
+  private final Map<String, GroupModel> groups = new HashMap<>();
   private final IntConsumer seatChangeListener;
   private int version = 1;
   private long totalSeatCount;
@@ -154,8 +157,21 @@ public final class InventoryModel {
 
   /** Answers an inventory read from the current state. */
   public Response executeRead(Request read) {
+    return executeRead(read, Response.getDefaultInstance());
+  }
+
+  /** Where the rules leave a choice, it makes that of {@code observed}. */
+  public Response executeRead(Request read, Response observed) {
     if (!Requests.isInventoryRead(read)) {
       throw new IllegalArgumentException(read.getOperationCase() + " is not an inventory read");
+    }
+    if (read.hasListBuyerOrders()) {
+      return ModelReads.listBuyerOrders(
+          events.values(), read.getListBuyerOrders(), observed.getOrderPage().getNextPageToken());
+    }
+    if (read.hasGetGroup()) {
+      GroupModel group = groups.get(read.getGetGroup().getGroupId());
+      return group == null ? createRejection("group_not_found") : group.describeGroup();
     }
     if (read.hasListEvents()) {
       return ModelReads.listEvents(events.values(), read.getListEvents());
@@ -181,6 +197,9 @@ public final class InventoryModel {
     if (write.hasExecuteTransaction()) {
       return executeTransaction(index, logTimeMillis, Requests.listWrites(write));
     }
+    if (Requests.isGroupWrite(write)) {
+      return applyGroupWrite(write);
+    }
     if (write.hasCreateEvent()) {
       return createEvent(write.getCreateEvent());
     }
@@ -194,8 +213,18 @@ public final class InventoryModel {
       }
       size = size.subtractSize(ModelledSize.measureEvent(event));
       events.remove(event.id);
+      event.setGroup(null);
       totalSeatCount -= event.seats.getSeatCount();
       return createOk().build();
+    }
+    String groupId = write.getUpdateEvent().getGroup();
+    Response rejection =
+        groupId.isEmpty() ? null : GroupModel.findJoinRejection(groups.get(groupId), event.id);
+    if (rejection != null) {
+      return rejection;
+    }
+    if (event.group != null && exceedsMemory(listNeededEvents(write))) {
+      return createRejection(BUDGET_REASON);
     }
     ModelledSize previous = ModelledSize.measureEvent(event);
     Response response =
@@ -208,8 +237,70 @@ public final class InventoryModel {
                     isBudgetReached(previous.totalBytes()),
                     version >= 2)
                 .applyWrite(write);
+    if (write.getUpdateEvent().hasGroup() && Responses.isOk(response)) {
+      event.setGroup(groups.get(groupId));
+    }
     size = size.subtractSize(previous).addSize(ModelledSize.measureEvent(event));
     return response;
+  }
+
+  private Response applyGroupWrite(Request write) {
+    if (write.hasCreateGroup()) {
+      return createGroup(write.getCreateGroup());
+    }
+    GroupModel group =
+        groups.get(
+            write.hasUpdateGroup()
+                ? write.getUpdateGroup().getGroupId()
+                : write.getDeleteGroup().getGroupId());
+    if (group == null) {
+      return createRejection("group_not_found");
+    }
+    if (write.hasUpdateGroup()) {
+      group.maxSeatsPerBuyer = write.getUpdateGroup().getMaxSeatsPerBuyer();
+    } else if (group.events.isEmpty()) {
+      groups.remove(group.id);
+      size = size.subtractSize(group.getSize());
+    } else {
+      return createRejection("group_not_empty");
+    }
+    return createOk().build();
+  }
+
+  private Response createGroup(CreateGroupRequest request) {
+    if (groups.containsKey(request.getGroupId())) {
+      return createRejection("group_exists");
+    }
+    if (groups.size() >= MAX_GROUPS) {
+      return createRejection("capacity_exceeded");
+    }
+    if (isBudgetReached(0)) {
+      return createRejection(BUDGET_REASON);
+    }
+    GroupModel group = new GroupModel(request.getGroupId(), request.getMaxSeatsPerBuyer());
+    groups.put(group.id, group);
+    size = size.addSize(group.getSize());
+    return createOk().build();
+  }
+
+  /** Returns the write's event, or all events of its group if that can limit the write. */
+  private Set<String> listNeededEvents(Request write) {
+    EventModel event = events.get(Requests.getEventId(write));
+    boolean addsSeats =
+        write.hasCreateHold()
+            || write.hasCreateOrder()
+            || write.hasExchangeSeats()
+            || write.hasTransferOrder();
+    return addsSeats && event != null && event.group != null && event.group.maxSeatsPerBuyer != 0
+        ? event.group.events.keySet()
+        : Set.of(Requests.getEventId(write));
+  }
+
+  private boolean exceedsMemory(Set<String> eventIds) {
+    return eventIds.size() > 1
+        && diskBudgetBytes != 0
+        && size.indexBytes() + eventIds.stream().mapToLong(this::getEventBytes).sum()
+            >= memoryBudgetBytes;
   }
 
   private Response executeTransaction(long index, long logTimeMillis, List<Request> writes) {
@@ -219,18 +310,20 @@ public final class InventoryModel {
       throw new IllegalArgumentException(
           "writes must be 1 to 100 writes that a transaction allows");
     }
-    Set<String> eventIds = new LinkedHashSet<>();
-    long workingSetBytes = size.indexBytes();
+    Set<String> neededIds = new HashSet<>();
     for (int ordinal = 0; ordinal < writes.size(); ordinal++) {
-      String eventId = Requests.getEventId(writes.get(ordinal));
-      if (eventIds.add(eventId)) {
-        workingSetBytes += getEventBytes(eventId);
-        if (eventIds.size() > 1 && diskBudgetBytes != 0 && workingSetBytes >= memoryBudgetBytes) {
-          return createAbort(ordinal, createRejection(BUDGET_REASON));
-        }
+      neededIds.addAll(listNeededEvents(writes.get(ordinal)));
+      if (exceedsMemory(neededIds)) {
+        return createAbort(ordinal, createRejection(BUDGET_REASON));
       }
     }
-    List<EventModel> touched = eventIds.stream().map(events::get).filter(Objects::nonNull).toList();
+    List<EventModel> touched =
+        writes.stream()
+            .map(Requests::getEventId)
+            .distinct()
+            .map(events::get)
+            .filter(Objects::nonNull)
+            .toList();
     ModelledSize previousSize = size;
     List<Runnable> rollbackSteps = new ArrayList<>();
     touched.forEach(event -> event.beginTransaction(rollbackSteps));
@@ -333,6 +426,14 @@ public final class InventoryModel {
     if (events.containsKey(request.getEventId())) {
       return createRejection("event_exists");
     }
+    GroupModel group = groups.get(request.getGroup());
+    Response rejection =
+        request.getGroup().isEmpty()
+            ? null
+            : GroupModel.findJoinRejection(group, request.getEventId());
+    if (rejection != null) {
+      return rejection;
+    }
     if (!isWithinCapacity(version, events.size() + 1L, totalSeatCount + seatCount)) {
       return createRejection("capacity_exceeded");
     }
@@ -341,6 +442,7 @@ public final class InventoryModel {
     }
     EventModel event = new EventModel(request, seatChangeListener);
     events.put(event.id, event);
+    event.setGroup(group);
     size = size.addSize(ModelledSize.measureEvent(event));
     totalSeatCount += seatCount;
     return createOk().build();

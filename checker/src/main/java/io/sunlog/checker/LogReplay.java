@@ -227,7 +227,7 @@ final class LogReplay {
       if (write.getResult().getReason().equals(StreamModel.CAPACITY_REASON)) {
         return; // The number of streams is unknown.
       }
-    } else if (!isReplayed(eventId)) {
+    } else if (!isReplayed(eventId) && !(Requests.isGroupWrite(body) && sender != null)) {
       return;
     }
     if ((body.hasReleaseHold() || body.hasRefundOrder()) && Responses.isOk(write.getResult())) {

@@ -11,9 +11,11 @@ import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.GetEventRequest;
 import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.HoldPage;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
+import io.sunlog.api.v1.Order;
 import io.sunlog.api.v1.OrderPage;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -34,6 +36,24 @@ final class ModelReads {
   private static final String SECTION_TOKEN_PREFIX = "s";
 
   private ModelReads() {}
+
+  /** An {@code orderIndex} of 0 follows all orders of the event. */
+  private record OrderPosition(String eventId, long orderIndex)
+      implements Comparable<OrderPosition> {
+    static OrderPosition parseToken(String token) {
+      String[] parts = token.split("~", 2);
+      return new OrderPosition(
+          parts[0], parts.length == 1 ? 0 : Booking.parseId(ORDER_PREFIX, parts[1]));
+    }
+
+    @Override
+    public int compareTo(OrderPosition other) {
+      return Comparator.comparing(OrderPosition::eventId)
+          .thenComparing(position -> position.orderIndex == 0)
+          .thenComparing(OrderPosition::orderIndex, Booking.CREATION_ORDER)
+          .compare(this, other);
+    }
+  }
 
   private record Page(List<Booking> items, String nextPageToken) {}
 
@@ -87,6 +107,40 @@ final class ModelReads {
       page.setNextPageToken(remaining.get(limit - 1).id);
     }
     return createOk().setEventPage(page).build();
+  }
+
+  /**
+   * A page may end anywhere, so this returns the one that ends at {@code observedToken}, if that is
+   * a valid end, and otherwise all remaining orders up to the limits.
+   */
+  static Response listBuyerOrders(
+      Collection<EventModel> events, ListBuyerOrdersRequest request, String observedToken) {
+    OrderPosition start = OrderPosition.parseToken(request.getPageToken());
+    OrderPosition end = OrderPosition.parseToken(observedToken);
+    boolean hasEnd = !observedToken.isEmpty() && end.compareTo(start) > 0;
+    OrderPage.Builder page = OrderPage.newBuilder().setNextPageToken(hasEnd ? observedToken : "");
+    int seatCount = 0;
+    for (EventModel event :
+        events.stream().sorted(Comparator.comparing(each -> each.id)).toList()) {
+      for (Booking order : event.orders.values()) {
+        OrderPosition position = new OrderPosition(event.id, order.index());
+        if (!order.buyer().equals(request.getBuyer())
+            || position.compareTo(start) <= 0
+            || (hasEnd && position.compareTo(end) > 0)) {
+          continue;
+        }
+        if (page.getOrdersCount() == resolveLimit(request.getLimit())
+            || seatCount >= MAX_SEATS_PER_RESULT) {
+          Order last = page.getOrdersList().getLast();
+          return createOk()
+              .setOrderPage(page.setNextPageToken(last.getEventId() + "~" + last.getOrderId()))
+              .build();
+        }
+        page.addOrders(order.toOrder().toBuilder().setEventId(event.id));
+        seatCount += order.seats().length;
+      }
+    }
+    return createOk().setOrderPage(page).build();
   }
 
   private static Response getSeat(EventModel event, int seat) {
@@ -143,6 +197,9 @@ final class ModelReads {
             .setMaxSeatsPerBuyer(event.maxSeatsPerBuyer);
     if (request.hasSections() && !request.getSections()) {
       summary.clearSections().clearCategories();
+    }
+    if (event.group != null) {
+      summary.setGroup(event.group.id);
     }
     if (!event.opensAt.isEmpty()) {
       summary.setOpensAt(event.opensAt);

@@ -12,7 +12,11 @@ record ModelledSize(long totalBytes, long indexBytes) {
     int scheduleBytes = event.opensAt.isEmpty() && event.closesAt.isEmpty() ? 0 : 320;
     return new ModelledSize(
         event.getModelledBytes(),
-        32 + event.id.length() + 96L * event.holds.size() + scheduleBytes);
+        32
+            + event.id.length()
+            + 96L * event.holds.size()
+            + scheduleBytes
+            + (event.group == null ? 0 : 128 + event.id.length()));
   }
 
   ModelledSize addSize(ModelledSize other) {

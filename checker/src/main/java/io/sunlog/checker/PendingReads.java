@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingReads {
   private static final long ANY_CHANGE = -1;
-  private static final String EVENT_LIST = "";
+  private static final String ALL_EVENTS = "";
 
   private final InventoryModel model;
   private final Map<String, Map<Long, List<PendingRead>>> readsByEvent = new HashMap<>();
@@ -54,7 +54,7 @@ final class PendingReads {
 
   /** Returns null if the model gives {@code response} now, and otherwise the registered read. */
   @Nullable PendingRead addRead(Operation operation, Response response) {
-    Response answer = model.executeRead(operation.request());
+    Response answer = model.executeRead(operation.request(), response);
     if (Responses.hasSameResult(answer, response)) {
       return null;
     }
@@ -66,6 +66,7 @@ final class PendingReads {
 
   /** Evaluates the reads that a change to {@code changedSeats} of the event may satisfy. */
   void handleChange(String eventId, List<Integer> changedSeats) {
+    evaluateAllReads(ALL_EVENTS);
     Map<Long, List<PendingRead>> reads = readsByEvent.get(eventId);
     EventModel event = reads == null ? null : model.findEvent(eventId);
     if (reads == null || event == null) {
@@ -84,11 +85,14 @@ final class PendingReads {
 
   /** Evaluates every read of an event after a write that does not act on a hold or an order. */
   void handleLifecycleChange(String eventId) {
-    for (String key : List.of(eventId, EVENT_LIST)) {
-      Map<Long, List<PendingRead>> reads = readsByEvent.remove(key);
-      if (reads != null) {
-        reads.values().forEach(triggered -> evaluateReads(key, triggered));
-      }
+    evaluateAllReads(eventId);
+    evaluateAllReads(ALL_EVENTS);
+  }
+
+  private void evaluateAllReads(String eventId) {
+    Map<Long, List<PendingRead>> reads = readsByEvent.remove(eventId);
+    if (reads != null) {
+      reads.values().forEach(triggered -> evaluateReads(eventId, triggered));
     }
   }
 
@@ -105,7 +109,7 @@ final class PendingReads {
           (evaluated != null && evaluated.sharesResponseWith(read))
               ? evaluated.waiting
               : !Responses.hasSameResult(
-                  model.executeRead(read.operation.request()), read.response);
+                  model.executeRead(read.operation.request(), read.response), read.response);
       evaluated = read;
       if (read.waiting) {
         fileRead(eventId, read);

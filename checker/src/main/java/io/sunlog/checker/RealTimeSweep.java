@@ -207,7 +207,7 @@ final class RealTimeSweep {
     checkStaleness(operation, response);
     if (Responses.isInvalid(response)
         || !Requests.isInventoryRead(operation.request())
-        || (replay.isPartial() && operation.request().hasListEvents())
+        || (replay.isPartial() && Requests.readsAllEvents(operation.request()))
         || replay.getAppliedIndex() > bound.index()) {
       ignoredReadCount++;
       return;

@@ -31,6 +31,8 @@ final class Requests {
           LIST_CHANNELS,
           LIST_ACCESS_CODES,
           LIST_EVENTS,
+          GET_GROUP,
+          LIST_BUYER_ORDERS,
           GET_HOLD,
           GET_ORDER,
           LIST_HOLDS,
@@ -69,7 +71,16 @@ final class Requests {
 
   /** Returns whether {@code request} can make the history of one event depend on another's. */
   static boolean linksEvents(Request request) {
-    return request.hasExecuteTransaction();
+    return request.hasExecuteTransaction() || isGroupWrite(request);
+  }
+
+  static boolean isGroupWrite(Request request) {
+    return request.hasCreateGroup() || request.hasUpdateGroup() || request.hasDeleteGroup();
+  }
+
+  /** Returns whether the answer to {@code request} can depend on every event. */
+  static boolean readsAllEvents(Request request) {
+    return request.hasListEvents() || request.hasGetGroup() || request.hasListBuyerOrders();
   }
 
   /** Returns the event that {@code request} names, or an empty string. */
@@ -141,6 +152,9 @@ final class Requests {
         }
         if (!create.getClosesAt().isEmpty()) {
           normalized.setClosesAt(normalizeTime(create.getClosesAt()));
+        }
+        if (create.getGroup().isEmpty()) {
+          normalized.clearGroup();
         }
         if (create.getRegion().isEmpty()) {
           normalized.clearRegion();

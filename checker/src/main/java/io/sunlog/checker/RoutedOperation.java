@@ -30,7 +30,7 @@ record RoutedOperation(
         Responses.isDecided(response) ? response.getIndex() : 0,
         Requests.getEventId(operation.request()).hashCode(),
         response.getHoldResult().getExpiresInS() > 0,
-        operation.request().hasListEvents(),
+        Requests.readsAllEvents(operation.request()),
         Requests.linksEvents(operation.request()));
   }
 }

@@ -3,6 +3,7 @@ package io.sunlog.cli;
 import io.sunlog.cli.deployment.InitCommand;
 import io.sunlog.cli.inventory.ChannelCommand;
 import io.sunlog.cli.inventory.EventCommand;
+import io.sunlog.cli.inventory.GroupCommand;
 import io.sunlog.cli.inventory.HoldCommand;
 import io.sunlog.cli.inventory.OrderCommand;
 import io.sunlog.cli.inventory.SeatCommand;
@@ -138,6 +139,7 @@ public final class SunlogCommand {
             EventCommand.class,
             SeatCommand.class,
             ChannelCommand.class,
+            GroupCommand.class,
             HoldCommand.class,
             TransactionCommand.class,
             OrderCommand.class);

@@ -18,9 +18,12 @@ import io.sunlog.api.v1.CheckInRequest;
 import io.sunlog.api.v1.CheckInResult;
 import io.sunlog.api.v1.CloseEventRequest;
 import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateGroupRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.DeleteEventRequest;
+import io.sunlog.api.v1.DeleteGroupRequest;
+import io.sunlog.api.v1.EventGroup;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ExchangeResult;
@@ -28,6 +31,7 @@ import io.sunlog.api.v1.ExchangeSeatsRequest;
 import io.sunlog.api.v1.ExecuteTransactionRequest;
 import io.sunlog.api.v1.ExtendHoldRequest;
 import io.sunlog.api.v1.GetEventRequest;
+import io.sunlog.api.v1.GetGroupRequest;
 import io.sunlog.api.v1.GetHoldRequest;
 import io.sunlog.api.v1.GetOrderRequest;
 import io.sunlog.api.v1.GetSeatMapRequest;
@@ -37,6 +41,7 @@ import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.ListAccessCodesRequest;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.ListChannelsRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
@@ -66,6 +71,7 @@ import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.api.v1.TransferResult;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.api.v1.UpdateEventRequest;
+import io.sunlog.api.v1.UpdateGroupRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -274,6 +280,37 @@ public final class AsyncInventory {
    */
   public CompletableFuture<Result<StreamResult>> appendRecord(AppendRecordRequest request) {
     return execute(Request.newBuilder().setAppendRecord(request), Response::getStreamResult);
+  }
+
+  /** Creates a group of events with one limit for each buyer. 0 means no limit. */
+  public CompletableFuture<Result<Empty>> createGroup(String groupId, int maxSeatsPerBuyer) {
+    var request =
+        CreateGroupRequest.newBuilder().setGroupId(groupId).setMaxSeatsPerBuyer(maxSeatsPerBuyer);
+    return execute(Request.newBuilder().setCreateGroup(request), AsyncInventory::readNoValue);
+  }
+
+  /** Changes a group's limit. */
+  public CompletableFuture<Result<Empty>> updateGroup(String groupId, int maxSeatsPerBuyer) {
+    var request =
+        UpdateGroupRequest.newBuilder().setGroupId(groupId).setMaxSeatsPerBuyer(maxSeatsPerBuyer);
+    return execute(Request.newBuilder().setUpdateGroup(request), AsyncInventory::readNoValue);
+  }
+
+  /** Deletes a group, unless it has events. */
+  public CompletableFuture<Result<Empty>> deleteGroup(String groupId) {
+    var request = DeleteGroupRequest.newBuilder().setGroupId(groupId);
+    return execute(Request.newBuilder().setDeleteGroup(request), AsyncInventory::readNoValue);
+  }
+
+  /** Reads a group's limit and events. */
+  public CompletableFuture<Result<EventGroup>> getGroup(String groupId) {
+    var request = GetGroupRequest.newBuilder().setGroupId(groupId);
+    return execute(Request.newBuilder().setGetGroup(request), Response::getEventGroup);
+  }
+
+  /** Reads a page of a buyer's orders in all events. Only an empty token marks the last page. */
+  public CompletableFuture<Result<OrderPage>> listBuyerOrders(ListBuyerOrdersRequest request) {
+    return execute(Request.newBuilder().setListBuyerOrders(request), Response::getOrderPage);
   }
 
   /** Reads the state of a seat. */

@@ -16,6 +16,7 @@ import io.sunlog.api.v1.CheckInResult;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.EventGroup;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.ExchangeResult;
@@ -25,6 +26,7 @@ import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.HoldPage;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.ListAccessCodesRequest;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.ListEventsRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
@@ -193,6 +195,31 @@ public final class Inventory {
    */
   public Result<StreamResult> appendRecord(AppendRecordRequest request) {
     return client.waitForResult(() -> operations.appendRecord(request));
+  }
+
+  /** Creates a group of events with one limit for each buyer. 0 means no limit. */
+  public Result<Empty> createGroup(String groupId, int maxSeatsPerBuyer) {
+    return client.waitForResult(() -> operations.createGroup(groupId, maxSeatsPerBuyer));
+  }
+
+  /** Changes a group's limit. */
+  public Result<Empty> updateGroup(String groupId, int maxSeatsPerBuyer) {
+    return client.waitForResult(() -> operations.updateGroup(groupId, maxSeatsPerBuyer));
+  }
+
+  /** Deletes a group, unless it has events. */
+  public Result<Empty> deleteGroup(String groupId) {
+    return client.waitForResult(() -> operations.deleteGroup(groupId));
+  }
+
+  /** Reads a group's limit and events. */
+  public Result<EventGroup> getGroup(String groupId) {
+    return client.waitForResult(() -> operations.getGroup(groupId));
+  }
+
+  /** Reads a page of a buyer's orders in all events. Only an empty token marks the last page. */
+  public Result<OrderPage> listBuyerOrders(ListBuyerOrdersRequest request) {
+    return client.waitForResult(() -> operations.listBuyerOrders(request));
   }
 
   /** Reads the state of a seat. */

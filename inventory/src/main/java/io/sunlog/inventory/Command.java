@@ -106,18 +106,29 @@ public sealed interface Command {
       String eventId,
       @Nullable Long opensAtMillis,
       @Nullable Long closesAtMillis,
-      @Nullable String region)
+      @Nullable String region,
+      @Nullable String group)
       implements EventCommand {
+    public UpdateEvent(
+        String eventId,
+        @Nullable Long opensAtMillis,
+        @Nullable Long closesAtMillis,
+        @Nullable String region) {
+      this(eventId, opensAtMillis, closesAtMillis, region, null);
+    }
+
     public UpdateEvent {
       Limits.checkEventId(eventId);
-      if (opensAtMillis == null && closesAtMillis == null && region == null) {
-        throw new IllegalArgumentException("one of opens_at, closes_at and region is required");
+      if (opensAtMillis == null && closesAtMillis == null && region == null && group == null) {
+        throw new IllegalArgumentException(
+            "one of opens_at, closes_at, region and group is required");
       }
       var _ =
           new SaleTimes(
               Objects.requireNonNullElse(opensAtMillis, SaleTimes.NO_TIME),
               Objects.requireNonNullElse(closesAtMillis, SaleTimes.NO_TIME),
-              Objects.requireNonNullElse(region, ""));
+              Objects.requireNonNullElse(region, ""),
+              Objects.requireNonNullElse(group, ""));
     }
   }
 
@@ -358,6 +369,36 @@ public sealed interface Command {
     }
   }
 
+  /** Creates a group of events. A {@code maxSeatsPerBuyer} of 0 means no limit. */
+  record CreateGroup(String groupId, int maxSeatsPerBuyer) implements Command {
+    public CreateGroup {
+      checkGroupSettings(groupId, maxSeatsPerBuyer);
+    }
+  }
+
+  /** Changes a group's limit. */
+  record UpdateGroup(String groupId, int maxSeatsPerBuyer) implements Command {
+    public UpdateGroup {
+      checkGroupSettings(groupId, maxSeatsPerBuyer);
+    }
+  }
+
+  /** Removes a group that has no events. */
+  record DeleteGroup(String groupId) implements Command {
+    public DeleteGroup {
+      Limits.checkEventId("group_id", groupId);
+    }
+  }
+
+  /**
+   * Makes orders from before inventory version 3 findable by buyer. Only the leader proposes it.
+   */
+  record IndexOrders(String eventId) implements Command {
+    public IndexOrders {
+      Limits.checkEventId(eventId);
+    }
+  }
+
   /** Executes {@code writes} in order, all or none. */
   record Transaction(List<EventCommand> writes) implements Command {
     public Transaction {
@@ -448,6 +489,11 @@ public sealed interface Command {
       Limits.checkRange(
           field, start + seats.getIntervalLength() - 1, 0, Limits.MAX_CHANNEL_SEATS - 1);
     }
+  }
+
+  private static void checkGroupSettings(String groupId, int maxSeatsPerBuyer) {
+    Limits.checkEventId("group_id", groupId);
+    Limits.checkRange("max_seats_per_buyer", maxSeatsPerBuyer, 0, Limits.MAX_SEATS_PER_BUYER);
   }
 
   private static void checkBlockedSelection(boolean fromBlocked, SeatSelection selection) {

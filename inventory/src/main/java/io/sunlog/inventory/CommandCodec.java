@@ -62,6 +62,10 @@ public final class CommandCodec {
   private static final int UPDATE_EVENT = 24;
   private static final int SET_ON_SALE_AS_SCHEDULED = 25;
   private static final int TRANSACTION = 26;
+  private static final int CREATE_GROUP = 27;
+  private static final int UPDATE_GROUP = 28;
+  private static final int DELETE_GROUP = 29;
+  private static final int INDEX_ORDERS = 30;
   private static final int APPEND_TO_STREAM = 56;
 
   // The types of inventory version 3 for channels and tickets.
@@ -170,6 +174,15 @@ public final class CommandCodec {
                   .writeText(checkIn.gate());
           case CancelEvent cancel -> startCommand(CANCEL_EVENT, cancel);
           case ExpireHolds expire -> startCommand(EXPIRE_HOLDS, expire).writeIds(expire.holdIds());
+          case Command.CreateGroup create ->
+              startGroupCommand(CREATE_GROUP, create.groupId())
+                  .writeNumber(create.maxSeatsPerBuyer());
+          case Command.UpdateGroup update ->
+              startGroupCommand(UPDATE_GROUP, update.groupId())
+                  .writeNumber(update.maxSeatsPerBuyer());
+          case Command.DeleteGroup delete -> startGroupCommand(DELETE_GROUP, delete.groupId());
+          case Command.IndexOrders step ->
+              ByteWriter.startMessage(INDEX_ORDERS).writeText(step.eventId());
           case Command.Transaction transaction -> writeTransaction(transaction);
           case Command.AppendToStream append -> writeAppend(append);
           case AppendRecord append ->
@@ -214,6 +227,10 @@ public final class CommandCodec {
               new ExtendHold(eventId, reader.readText(), reader.readNumber(), reader.readInt());
           case REFUND_ORDER -> new RefundOrder(eventId, reader.readText(), reader.readNumber());
           case EXPIRE_HOLDS -> new ExpireHolds(eventId, reader.readIds());
+          case CREATE_GROUP -> new Command.CreateGroup(reader.readText(), reader.readInt());
+          case UPDATE_GROUP -> new Command.UpdateGroup(reader.readText(), reader.readInt());
+          case DELETE_GROUP -> new Command.DeleteGroup(reader.readText());
+          case INDEX_ORDERS -> new Command.IndexOrders(eventId);
           case TRANSACTION -> readTransaction(eventId, reader);
           case APPEND_TO_STREAM ->
               new Command.AppendToStream(
@@ -266,6 +283,7 @@ public final class CommandCodec {
                   eventId,
                   reader.readBoolean() ? reader.readNumber() : null,
                   reader.readBoolean() ? reader.readNumber() : null,
+                  reader.readBoolean() ? reader.readText() : null,
                   reader.readBoolean() ? reader.readText() : null);
           case SET_ON_SALE_AS_SCHEDULED ->
               new SetOnSaleAsScheduled(eventId, reader.readBoolean(), reader.readNumber());
@@ -385,10 +403,15 @@ public final class CommandCodec {
     ByteWriter writer = startCommand(UPDATE_EVENT, update);
     writeOptionalNumber(writer, update.opensAtMillis());
     writeOptionalNumber(writer, update.closesAtMillis());
-    String region = update.region();
-    return region == null
-        ? writer.writeBoolean(false)
-        : writer.writeBoolean(true).writeText(region);
+    return writeOptionalText(writeOptionalText(writer, update.region()), update.group());
+  }
+
+  private static ByteWriter writeOptionalText(ByteWriter writer, @Nullable String text) {
+    return text == null ? writer.writeBoolean(false) : writer.writeBoolean(true).writeText(text);
+  }
+
+  private static ByteWriter startGroupCommand(int type, String groupId) {
+    return ByteWriter.startMessage(type).writeText("").writeText(groupId);
   }
 
   private static void writeOptionalNumber(ByteWriter writer, @Nullable Long number) {

@@ -74,6 +74,9 @@ final class Event {
   /** Set while a transaction changes this event. */
   private @Nullable UndoLog undoLog;
 
+  /** Set during a write that the event's group limits. */
+  private @Nullable GroupLimit groupLimit;
+
   Event(EventSettings definition, SeatLayout layout, ExpirySchedule schedule) {
     id = definition.eventId();
     maxSeatsPerBuyer = definition.maxSeatsPerBuyer();
@@ -92,6 +95,10 @@ final class Event {
     holds.setUndoLog(log);
     orders.setUndoLog(log);
     seats.setUndoLog(log);
+  }
+
+  void setGroupLimit(@Nullable GroupLimit limit) {
+    groupLimit = limit;
   }
 
   void markUsed() {
@@ -229,7 +236,7 @@ final class Event {
           });
     }
     onSale = newOnSale;
-    times = new SaleTimes(SaleTimes.NO_TIME, times.closesAtMillis(), times.region());
+    times = new SaleTimes(SaleTimes.NO_TIME, times.closesAtMillis(), times.region(), times.group());
     settingsPart = createSettingsPart();
     return new Done();
   }
@@ -259,7 +266,8 @@ final class Event {
         new SaleTimes(
             opensAtMillis,
             closesAtMillis,
-            Objects.requireNonNullElse(update.region(), times.region()));
+            Objects.requireNonNullElse(update.region(), times.region()),
+            Objects.requireNonNullElse(update.group(), times.group()));
     settingsPart = createSettingsPart();
     return new Done();
   }
@@ -270,7 +278,7 @@ final class Event {
   }
 
   private Result endSale() {
-    times = new SaleTimes(SaleTimes.NO_TIME, SaleTimes.NO_TIME, times.region());
+    times = new SaleTimes(SaleTimes.NO_TIME, SaleTimes.NO_TIME, times.region(), times.group());
     return setOnSale(false);
   }
 
@@ -473,6 +481,9 @@ final class Event {
   }
 
   boolean exceedsBuyerLimit(String buyer, int addedCount) {
+    if (groupLimit != null && groupLimit.isExceeded(buyer, addedCount)) {
+      return true;
+    }
     return maxSeatsPerBuyer != 0
         && holds.countSeatsOfBuyer(buyer) + orders.countSeatsOfBuyer(buyer) + addedCount
             > maxSeatsPerBuyer;

@@ -57,6 +57,11 @@ final class EventImage {
     resolved = new Resolved(new EventEntry(summary, parts), parts);
   }
 
+  /** Defers the encoding and the checksum of {@code run}. */
+  EventImage(OrderIndexRun run) {
+    collected = new Collected(run.createSummary(), List.of(run), new PartTable());
+  }
+
   /** Ends the image's dependence on the event, which may then change. */
   synchronized void collectParts() {
     if (uncollectedEvent != null) {

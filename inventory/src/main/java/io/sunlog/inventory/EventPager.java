@@ -1,6 +1,7 @@
 package io.sunlog.inventory;
 
 import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StoredBytes;
 import io.sunlog.statemachine.StoredUnit;
 import java.io.IOException;
@@ -8,7 +9,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 
-/** The inventory's pager. A unit is an event, and its name is the event's id. */
+/** The inventory's pager. A unit is an event, named by its id, or a search of the order index. */
 record EventPager(EventStore store, Inventory inventory) implements Pager {
   @Override
   public void setResidentLimit(long limitBytes) {
@@ -32,17 +33,25 @@ record EventPager(EventStore store, Inventory inventory) implements Pager {
 
   @Override
   public boolean isScopeResident(long scope) {
-    return store.isScopeResident(scope) || scope == Inventory.NO_EVENT_SCOPE;
+    if (scope == StateMachine.GLOBAL_SCOPE) {
+      return false; // The order index is on disk even if all events are resident.
+    }
+    return store.isFullyResident()
+        || scope == Inventory.NO_EVENT_SCOPE
+        || (store.isScopeResident(scope) && !store.getTotals().getGroups().hasMemberOfScope(scope));
   }
 
   @Override
   public List<String> findCommandLoads(byte[] command) {
-    return selectLoads(inventory.listNeededEvents(command));
+    return store.isFullyResident() ? List.of() : selectLoads(inventory.listNeededEvents(command));
   }
 
   @Override
   public List<String> findQueryLoads(byte[] query) {
-    return selectLoads(List.of(CommandCodec.readEventId(query)));
+    Query.ListBuyerOrders list = QueryCodec.decodeIfBuyerOrders(query);
+    return list == null
+        ? selectLoads(List.of(CommandCodec.readEventId(query)))
+        : new BuyerOrders(store, list).findLoads();
   }
 
   private List<String> selectLoads(List<String> eventIds) {
@@ -51,7 +60,8 @@ record EventPager(EventStore store, Inventory inventory) implements Pager {
 
   @Override
   public void loadUnit(String unit) throws IOException {
-    var _ = store.loadEvent(unit);
+    OrderIndex.Search search = OrderIndex.Search.parseUnit(unit);
+    var _ = search == null ? store.loadEvent(unit) : store.getOrderIndex().loadEvents(search);
   }
 
   @Override

@@ -117,6 +117,7 @@ final class EventQueries {
   private static Result listReservations(ReservationTable table, ListReservations query) {
     List<Reservation> page = new ArrayList<>();
     int seatCount = 0;
+    table.prepareSharedReads();
     Reservation next = table.findNextOfBuyer(query.buyer(), query.afterId());
     while (next != null && page.size() < query.limit() && seatCount < Limits.MAX_PAGE_SEATS) {
       page.add(next);

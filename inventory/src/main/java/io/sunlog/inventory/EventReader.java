@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses events from their snapshot parts. Malformed input throws {@link IllegalArgumentException}
@@ -74,6 +75,11 @@ final class EventReader {
     SnapshotPart.readKind(input);
 
     return false;
+  }
+
+  /** Returns null, and consumes nothing, unless a run is next. */
+  @Nullable OrderIndexRun readRunIfNext() throws IOException {
+    return peekKind() == SnapshotPart.ORDER_INDEX_RUN ? OrderIndexRun.readRun(input) : null;
   }
 
   Parsed readEvent(SeatLayouts layouts, ExpirySchedule schedule) throws IOException {

@@ -7,7 +7,9 @@ import io.sunlog.statemachine.StoredUnit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All events: those of the latest stored snapshot, overlaid with a slot for each that is resident
- * or has changed since. An evicted event keeps in memory only the parts that no snapshot has.
+ * or has changed since. The runs of the {@link OrderIndex} follow them, and are never resident. An
+ * evicted event keeps in memory only the parts that no snapshot has.
  *
  * <p>The <em>owner</em>, the thread that applies commands, changes and evicts events. Any thread
  * may find and load them. Finding a resident event takes no lock, and no I/O holds the lock.
@@ -40,6 +43,8 @@ final class EventStore {
   /** Loads ahead of a use may exceed the limit by this part of it. */
   private static final int PREFETCH_LIMIT_DIVISOR = 4;
 
+  private static final int QUERY_LOAD_LIMIT_DIVISOR = 8;
+
   /** The source of a load: the {@code image} of a slot, or else a {@code location}. */
   private record Source(
       Catalog catalog, @Nullable EventImage image, Catalog.@Nullable Location location) {}
@@ -48,6 +53,8 @@ final class EventStore {
   private final SeatLayouts layouts = new SeatLayouts();
   private final ExpirySchedule schedule = new ExpirySchedule();
   private final EventTotals totals = new EventTotals();
+  private final OrderIndex orderIndex = new OrderIndex(this);
+  private final OrderBackfill backfill = new OrderBackfill(this);
 
   /** Only the owner changes it, under the lock. */
   private long captureCount;
@@ -78,6 +85,14 @@ final class EventStore {
 
   ExpirySchedule getSchedule() {
     return schedule;
+  }
+
+  OrderIndex getOrderIndex() {
+    return orderIndex;
+  }
+
+  OrderBackfill getBackfill() {
+    return backfill;
   }
 
   EventTotals getTotals() {
@@ -129,11 +144,13 @@ final class EventStore {
     NavigableMap<String, EventListing> listings = new TreeMap<>();
     catalog
         .streamEntries(afterEventId)
+        .takeWhile(entry -> !OrderIndexRun.isRunId(entry.getEventId()))
         .filter(entry -> !isDeleted(entry.getEventId()))
         .limit(count)
         .forEach(entry -> listings.put(entry.getEventId(), entry.summary().listing()));
     int slotCount = 0;
-    for (EventSlot slot : slots.tailMap(afterEventId, false).values()) {
+    for (EventSlot slot :
+        slots.subMap(afterEventId, false, OrderIndexRun.ID_PREFIX, false).values()) {
       if (slot.resident != null) {
         listings.put(slot.eventId, new EventEntry.Summary(slot.resident.event()).listing());
       } else if (slot.image != null) {
@@ -237,22 +254,67 @@ final class EventStore {
     return isFullyResident() || residentEvents.containsScope(scope);
   }
 
-  synchronized boolean needsLoad(String eventId) {
-    return findSource(eventId) != null;
+  boolean needsLoad(String eventId) {
+    if (residentEvents.findEvent(eventId) != null) {
+      return false;
+    }
+    synchronized (this) {
+      return findSource(eventId) != null;
+    }
   }
 
-  /** Returns the modelled size of the event without loading it, or 0 if none exists. */
-  synchronized long findModelledBytes(String eventId) {
-    Source source = findSource(eventId);
-    if (source == null) {
-      Event event = residentEvents.findEvent(eventId);
-      return event == null ? 0 : event.getModelledBytes();
+  /** Describes the event without loading it, or returns null if none exists. */
+  EventEntry.@Nullable Summary findSummary(String eventId) {
+    Event event = residentEvents.findEvent(eventId);
+    if (event != null) {
+      return new EventEntry.Summary(event);
     }
-    EventEntry entry =
-        source.location() == null
-            ? Objects.requireNonNull(source.image()).getEntry()
-            : source.location().entry();
-    return entry.summary().modelledBytes();
+    synchronized (this) {
+      EventSlot slot = slots.get(eventId);
+      if (slot == null) {
+        Catalog.Location location = catalog.findEvent(eventId);
+        return location == null ? null : location.entry().summary();
+      }
+      if (slot.resident != null) {
+        return new EventEntry.Summary(slot.resident.event());
+      }
+      return slot.image == null ? null : slot.image.getEntry().summary();
+    }
+  }
+
+  /** Returns the modelled size of the events that one query may need together. */
+  long getQueryLoadLimit() {
+    return isFullyResident() ? Long.MAX_VALUE : limitBytes / QUERY_LOAD_LIMIT_DIVISOR;
+  }
+
+  /** {@code run} stays in memory until a snapshot has stored it. */
+  synchronized void addRun(OrderIndexRun run) {
+    EventSlot slot = new EventSlot(run.getId());
+    slot.image = new EventImage(run);
+    slots.put(slot.eventId, slot);
+    changedSlots.put(slot.eventId, slot);
+  }
+
+  /** Reads bytes of a run, from memory or from disk. */
+  ByteBuffer readRun(String runId, int offset, int length) throws IOException {
+    while (true) {
+      Source source;
+      synchronized (this) {
+        source = Objects.requireNonNull(findSource(runId), runId);
+      }
+      Snapshot content =
+          source.location() == null
+              ? Objects.requireNonNull(source.image()).getParts().getFirst().getContent()
+              : source.location().bytes();
+      if (content instanceof OrderIndexRun run) {
+        return ByteBuffer.wrap(Arrays.copyOfRange(run.getBytes(), offset, offset + length));
+      }
+      try (InputStream input = ((StoredBytes) content).sliceRange(offset, length).openStream()) {
+        return ByteBuffer.wrap(input.readNBytes(length));
+      } catch (IOException e) {
+        throwIfDamaged(runId, source, e);
+      }
+    }
   }
 
   boolean needsSnapshot() {
@@ -275,14 +337,18 @@ final class EventStore {
           return event;
         }
       } catch (IOException e) {
-        synchronized (this) {
-          // Otherwise a later snapshot may have replaced the files.
-          if (source.catalog().equals(catalog)) {
-            recordDamage(eventId);
-            throw new IOException("event " + eventId + " cannot be loaded: " + e.getMessage(), e);
-          }
-        }
+        throwIfDamaged(eventId, source, e);
       }
+    }
+  }
+
+  /** Returns if a later snapshot may have replaced the files that {@code failure} is about. */
+  private synchronized void throwIfDamaged(String eventId, Source source, IOException failure)
+      throws IOException {
+    if (source.catalog().equals(catalog)) {
+      recordDamage(eventId);
+      throw new IOException(
+          "event " + eventId + " cannot be loaded: " + failure.getMessage(), failure);
     }
   }
 
@@ -449,6 +515,11 @@ final class EventStore {
     }
     if (location == null || !location.entry().getUnit().equals(unit)) {
       throw new IOException(unit + " is not the stored version");
+    }
+    if (OrderIndexRun.isRunId(unit.name())) {
+      replaceStoredParts(
+          location.entry(), List.of(OrderIndexRun.readPart(content, location.entry())));
+      return;
     }
     EventReader.Parsed parsed = parseEvent(content, location.entry());
     layouts.releaseLayout(parsed.event().getSeats().getLayout());

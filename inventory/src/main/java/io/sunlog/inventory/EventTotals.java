@@ -7,6 +7,7 @@ package io.sunlog.inventory;
 final class EventTotals {
   private final SaleTimetable timetable = new SaleTimetable();
   private final StreamTable streams = new StreamTable();
+  private final EventGroups groups = new EventGroups();
   private int eventCount;
   private long seatCount;
   private long modelledBytes;
@@ -15,13 +16,18 @@ final class EventTotals {
   /** {@code sign} is 1 to add the event, and -1 to remove it. */
   void addEvent(EventEntry.Summary event, int sign) {
     eventCount += sign;
-    timetable.replaceTimes(
+    replaceTimes(
         event.listing().eventId(),
         sign > 0 ? SaleTimes.NONE : event.times(),
         sign > 0 ? event.times() : SaleTimes.NONE);
     seatCount += (long) sign * event.listing().seatCount();
     indexBytes += (long) sign * (MemoryModel.CATALOG_BYTES + event.listing().eventId().length());
     addChange(sign * event.modelledBytes(), sign * event.holdCount());
+  }
+
+  void replaceTimes(String eventId, SaleTimes previous, SaleTimes next) {
+    timetable.replaceTimes(eventId, previous, next);
+    groups.moveMember(eventId, previous.group(), next.group());
   }
 
   void addChange(long addedBytes, int addedHoldCount) {
@@ -35,6 +41,10 @@ final class EventTotals {
 
   SaleTimetable getTimetable() {
     return timetable;
+  }
+
+  EventGroups getGroups() {
+    return groups;
   }
 
   int getEventCount() {
@@ -64,6 +74,7 @@ final class EventTotals {
    */
   long getIndexBytes() {
     return indexBytes
+        + groups.getModelledBytes()
         + streams.getModelledBytes()
         + (long) MemoryModel.SCHEDULED_SALE_BYTES * timetable.getEventCount();
   }

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The ticket inventory as a state machine. docs/inventory.md states its rules. */
@@ -89,7 +90,12 @@ public final class Inventory implements StateMachine {
               case Command.AppendToStream append ->
                   totals.getStreams().appendRecord(index, append, isBelowBudget(0));
               case Transaction transaction -> applyTransaction(index, logTimeMillis, transaction);
-              case EventCommand eventCommand -> applyToEvent(index, logTimeMillis, eventCommand);
+              case EventCommand write -> applyWrite(index, logTimeMillis, write);
+              case Command.CreateGroup create ->
+                  totals.getGroups().createGroup(create, isBelowBudget(0));
+              case Command.UpdateGroup update -> totals.getGroups().updateGroup(update);
+              case Command.DeleteGroup delete -> totals.getGroups().deleteGroup(delete.groupId());
+              case Command.IndexOrders step -> events.getBackfill().indexOrders(step.eventId());
             });
     events.evictEvents();
     return result;
@@ -151,6 +157,9 @@ public final class Inventory implements StateMachine {
   @Override
   public void enableVersion(int version) {
     enabledVersion = version;
+    if (version >= 3) {
+      events.getBackfill().startBackfill();
+    }
   }
 
   @Override
@@ -184,6 +193,8 @@ public final class Inventory implements StateMachine {
     return ResultCodec.encodeResult(
         switch (decoded) {
           case ListEvents list -> listEvents(list);
+          case Query.GetGroup get -> totals.getGroups().describeGroup(get.groupId());
+          case Query.ListBuyerOrders list -> new BuyerOrders(events, list).listOrders();
           case EventQuery eventQuery -> {
             Event event = events.findEvent(eventQuery.eventId());
             yield event == null
@@ -249,9 +260,13 @@ public final class Inventory implements StateMachine {
 
   @Override
   public List<byte[]> getDueCommands(long logTimeMillis, Set<Long> pendingScopes) {
-    return events
-        .getSchedule()
-        .getDueCommands(logTimeMillis, command -> pendingScopes.contains(computeScope(command)));
+    List<byte[]> expiries =
+        events
+            .getSchedule()
+            .getDueCommands(
+                logTimeMillis, command -> pendingScopes.contains(computeScope(command)));
+    return Stream.concat(expiries.stream(), events.getBackfill().getDueCommands().stream())
+        .toList();
   }
 
   @Override
@@ -286,53 +301,74 @@ public final class Inventory implements StateMachine {
 
   /** Returns the events that {@code command} would use now. Other threads get an estimate. */
   List<String> listNeededEvents(byte[] command) {
-    List<String> eventIds = CommandCodec.listEventIds(command);
-    return eventIds.subList(0, countFittingEvents(eventIds));
+    return switch (CommandCodec.decodeIfValid(command)) {
+      case Transaction transaction -> createWorkingSet().listEventIds(transaction.writes());
+      case EventCommand write -> createWorkingSet().listEventIds(List.of(write));
+      case null, default -> CommandCodec.listEventIds(command);
+    };
   }
 
-  /** Returns how many of {@code eventIds} may be in memory together. The first always may. */
-  private int countFittingEvents(List<String> eventIds) {
-    long availableBytes = memoryBudgetBytes - totals.getIndexBytes();
-    if (eventIds.size() < 2 || diskBudgetBytes == 0 || totals.getModelledBytes() < availableBytes) {
-      return eventIds.size();
-    }
-    for (int count = 0; count < eventIds.size(); count++) {
-      availableBytes -= events.findModelledBytes(eventIds.get(count));
-      if (availableBytes <= 0 && count > 0) {
-        return count;
-      }
-    }
-    return eventIds.size();
+  private WorkingSet createWorkingSet() {
+    return new WorkingSet(events, diskBudgetBytes == 0 ? Long.MAX_VALUE : memoryBudgetBytes);
   }
 
   private Result applyTransaction(long index, long timeMillis, Transaction transaction) {
-    List<EventCommand> writes = transaction.writes();
-    List<String> eventIds = transaction.listEventIds();
-    int fittingCount = countFittingEvents(eventIds);
-    if (fittingCount < eventIds.size()) {
-      return new Result.Aborted(
-          writes.stream().map(EventCommand::eventId).toList().indexOf(eventIds.get(fittingCount)),
-          new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED));
+    int excessWrite = createWorkingSet().findExcessWrite(transaction.writes());
+    if (excessWrite >= 0) {
+      return new Result.Aborted(excessWrite, new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED));
     }
-    List<Event> changed =
-        eventIds.stream().map(events::findEvent).filter(Objects::nonNull).toList();
-    UndoLog undoLog = new UndoLog();
-    changed.forEach(event -> event.setUndoLog(undoLog));
-    List<Result> results = new ArrayList<>(writes.size());
-    for (EventCommand write : writes) {
-      results.add(applyToEvent(ReservationId.createId(index, results.size()), timeMillis, write));
-      if (results.getLast().isRejection()) {
-        break;
-      }
+    Result result =
+        TransactionExecutor.executeWrites(
+            events, index, timeMillis, transaction, this::applyToEvent);
+    if (!result.isRejection()) {
+      transaction.writes().forEach(this::indexNewOrder);
     }
-    changed.forEach(event -> event.setUndoLog(null));
-    if (!results.getLast().isRejection()) {
-      return new Result.Committed(results);
+    return result;
+  }
+
+  private Result applyWrite(long index, long timeMillis, EventCommand write) {
+    Result result = applyToEvent(index, timeMillis, write);
+    if (!result.isRejection()) {
+      indexNewOrder(write);
     }
-    changed.forEach(event -> totals.addEvent(new EventEntry.Summary(event), -1));
-    undoLog.undoSteps();
-    changed.forEach(event -> totals.addEvent(new EventEntry.Summary(event), 1));
-    return new Result.Aborted(results.size() - 1, results.getLast());
+    return result;
+  }
+
+  private void indexNewOrder(EventCommand write) {
+    String buyer =
+        switch (write) {
+          case PurchaseHold purchase -> purchase.buyer();
+          case Command.CreateOrder order -> order.buyer();
+          case Command.TransferOrder transfer -> transfer.toBuyer();
+          default -> null;
+        };
+    if (buyer != null && events.getBackfill().isStarted()) {
+      // The event's own id is shared by all of its entries.
+      events
+          .getOrderIndex()
+          .addOrder(buyer, Objects.requireNonNull(events.findEvent(write.eventId())).getId());
+    }
+  }
+
+  private Result changeGroupedEvent(long index, long timeMillis, Event event, EventCommand write) {
+    String groupId = event.getTimes().group();
+    int limit = totals.getGroups().getLimit(groupId);
+    if (limit == 0 || !WorkingSet.isLimitedByGroup(write)) {
+      return changeEvent(index, timeMillis, event, write);
+    }
+    if (createWorkingSet().findExcessWrite(List.of(write)) >= 0) {
+      return new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
+    }
+    event.setGroupLimit(new GroupLimit(events, totals.getGroups().listMembers(groupId), limit));
+    Result result = changeEvent(index, timeMillis, event, write);
+    event.setGroupLimit(null);
+    return result;
+  }
+
+  private Result updateEvent(Event event, UpdateEvent update) {
+    Rejection rejection =
+        totals.getGroups().findJoinRejection(event.getTimes().group(), update.group());
+    return rejection == null ? event.updateTimes(update) : new Rejected(rejection);
   }
 
   /** {@code index} is the id of the hold or order that {@code command} may create. */
@@ -349,8 +385,8 @@ public final class Inventory implements StateMachine {
     long previousBytes = event.getModelledBytes();
     int previousHoldCount = event.getHoldCount();
     SaleTimes previousTimes = event.getTimes();
-    Result result = changeEvent(index, timeMillis, event, command);
-    totals.getTimetable().replaceTimes(event.getId(), previousTimes, event.getTimes());
+    Result result = changeGroupedEvent(index, timeMillis, event, command);
+    totals.replaceTimes(event.getId(), previousTimes, event.getTimes());
     totals.addChange(
         event.getModelledBytes() - previousBytes, event.getHoldCount() - previousHoldCount);
     return result;
@@ -361,7 +397,7 @@ public final class Inventory implements StateMachine {
       case CreateEvent _ -> new Rejected(Rejection.EVENT_EXISTS);
       case SetOnSale set -> event.setOnSale(set.onSale());
       case SetOnSaleAsScheduled set -> event.setOnSaleAsScheduled(set);
-      case UpdateEvent update -> event.updateTimes(update);
+      case UpdateEvent update -> updateEvent(event, update);
       case DeleteEvent delete -> deleteEvent(event, delete.force());
       case SeatRequest request ->
           event.takeSeats(index, timeMillis, request, isBelowBudget(event.getModelledBytes()));
@@ -407,10 +443,13 @@ public final class Inventory implements StateMachine {
 
   private Result createEvent(EventSettings settings) {
     int maxEvents = enabledVersion < 3 ? Limits.VERSION_2_MAX_EVENTS : Limits.MAX_EVENTS;
-    Rejection rejection =
-        totals.getEventCount() >= maxEvents
-            ? Rejection.CAPACITY_EXCEEDED
-            : findGrowthRejection(settings.plan(), 0);
+    Rejection rejection = totals.getGroups().findJoinRejection("", settings.times().group());
+    if (rejection == null) {
+      rejection =
+          totals.getEventCount() >= maxEvents
+              ? Rejection.CAPACITY_EXCEEDED
+              : findGrowthRejection(settings.plan(), 0);
+    }
     if (rejection != null) {
       return new Rejected(rejection);
     }

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An inventory's snapshot: a header, the events' parts by ascending id, {@link SnapshotPart#END}
- * with the streams, the events' {@link EventEntry} records, and those records' length. It merges
- * the changed events into the stored snapshot, and refers to the others as ranges of that.
+ * with the streams, the {@link SharedState}, the events' {@link EventEntry} records, and those
+ * records' length. It merges the changed events into the stored snapshot, and refers to the others
+ * as ranges of that.
  */
 final class InventoryCapture implements PagedSnapshot {
-  /** Version 3 adds to version 2, and version 4 adds the records and their length. */
+  /**
+   * Version 3 adds to version 2, and version 4 adds the shared state, the records and their length.
+   */
   static final int VERSION = 4;
 
   static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
@@ -32,6 +35,7 @@ final class InventoryCapture implements PagedSnapshot {
   private final Catalog previous;
   private final List<Change> changes;
   private final StreamTable.Capture streams;
+  private final List<MeasuredPart> sharedParts;
 
   // The first call of getParts fills these.
   private final List<Snapshot> parts = new ArrayList<>();
@@ -53,6 +57,7 @@ final class InventoryCapture implements PagedSnapshot {
     this.previous = previous;
     this.changes = changes;
     streams = store.getTotals().getStreams().captureStreams();
+    sharedParts = SharedState.captureParts(store);
   }
 
   @Override
@@ -73,6 +78,7 @@ final class InventoryCapture implements PagedSnapshot {
           });
       mergeChanges();
       streams.addPartsTo(parts);
+      parts.addAll(sharedParts);
       parts.addAll(pages);
       long catalogBytes = countCatalogBytes();
       parts.add(output -> output.writeLong(catalogBytes));
@@ -84,7 +90,12 @@ final class InventoryCapture implements PagedSnapshot {
   public synchronized void markSaved(StoredBytes content) {
     long eventBytes = pages.stream().mapToLong(CatalogPage::getEventBytes).sum();
     long endOffset =
-        content.getLength() - Long.BYTES - countCatalogBytes() - streams.bodyBytes() - END_BYTES;
+        content.getLength()
+            - Long.BYTES
+            - countCatalogBytes()
+            - sharedParts.stream().mapToLong(MeasuredPart::getLength).sum()
+            - streams.bodyBytes()
+            - END_BYTES;
     store.switchCatalog(
         captureNumber,
         previous,

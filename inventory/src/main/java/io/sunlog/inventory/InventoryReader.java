@@ -28,6 +28,7 @@ final class InventoryReader {
   private final List<EventEntry> unpagedEntries = new ArrayList<>();
   private String lastEventId = "";
   private long eventBytes;
+  private int runCount;
   private int version;
   private long appliedIndex;
 
@@ -35,12 +36,13 @@ final class InventoryReader {
 
   /** Reads all of {@code input}, and makes every event resident. */
   static Inventory restoreSnapshot(DataInputStream input) throws IOException {
-    return runParser(reader -> reader.scanSnapshot(input, reader::keepEvent));
+    return runParser(
+        reader -> reader.scanSnapshot(input, reader::keepEvent, /* keepsRuns= */ true));
   }
 
   /** Parses all of {@code input}, with one event in memory at a time. */
   static void verifySnapshot(DataInputStream input) throws IOException {
-    runParser(reader -> reader.scanSnapshot(input, reader::dropEvent));
+    runParser(reader -> reader.scanSnapshot(input, reader::dropEvent, /* keepsRuns= */ false));
   }
 
   /**
@@ -55,6 +57,8 @@ final class InventoryReader {
     InventoryReader reader = new InventoryReader();
     try {
       parser.parseSnapshot(reader);
+      int runCount = reader.store.getOrderIndex().getRunCount();
+      Limits.checkRange("the number of runs", reader.runCount, runCount, runCount);
     } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
@@ -75,7 +79,8 @@ final class InventoryReader {
             event -> {
               event.scheduleExpiries();
               dropEvent(event);
-            });
+            },
+            /* keepsRuns= */ false);
         Limits.checkRange("the number of trailing bytes", input.available(), 0, 0);
       }
     }
@@ -103,21 +108,30 @@ final class InventoryReader {
         scheduleHolds(entry, content);
       }
       addEntry(entry);
-      store.getTotals().addEvent(entry.summary(), 1);
+      if (!OrderIndexRun.isRunId(entry.getEventId())) {
+        store.getTotals().addEvent(entry.summary(), 1);
+      }
     }
     CatalogPage.addPages(unpagedEntries, pages);
-    readStreams(content, InventoryCapture.HEADER_BYTES + eventBytes, endOffset - length);
+    readTrailingState(content, InventoryCapture.HEADER_BYTES + eventBytes, endOffset - length);
   }
 
-  private void readStreams(StoredBytes content, long offset, long endOffset) throws IOException {
+  private void readTrailingState(StoredBytes content, long offset, long endOffset)
+      throws IOException {
     Limits.checkRange("the events' end", offset, 0, endOffset - InventoryCapture.END_BYTES);
     try (DataInputStream input = openRange(content, offset, endOffset - offset)) {
       if (SnapshotPart.readKind(input) != SnapshotPart.END) {
         throw new IllegalArgumentException("the events do not end at offset " + offset);
       }
       long expectedBytes = endOffset - offset - InventoryCapture.END_BYTES;
-      long bodyBytes = store.getTotals().getStreams().restoreStreams(input);
-      Limits.checkRange("the streams' length", bodyBytes, expectedBytes, expectedBytes);
+      long bodyBytes =
+          store.getTotals().getStreams().restoreStreams(input)
+              + SharedState.restoreParts(input, store);
+      Limits.checkRange(
+          "the length of the streams and the shared state",
+          bodyBytes,
+          expectedBytes,
+          expectedBytes);
     }
   }
 
@@ -143,9 +157,18 @@ final class InventoryReader {
     appliedIndex = input.readLong();
   }
 
-  private void scanSnapshot(DataInputStream input, Consumer<Event> action) throws IOException {
+  private void scanSnapshot(DataInputStream input, Consumer<Event> action, boolean keepsRuns)
+      throws IOException {
     readHeader(input);
     for (EventReader reader = new EventReader(input); reader.hasNextEvent(); ) {
+      OrderIndexRun run = reader.readRunIfNext();
+      if (run != null) {
+        addEntry(run.computeEntry());
+        if (keepsRuns) {
+          store.addRun(run);
+        }
+        continue;
+      }
       EventReader.Parsed parsed = reader.readEvent(store.getLayouts(), store.getSchedule());
       addEntry(parsed.computeEntry());
       action.accept(parsed.event());
@@ -156,6 +179,7 @@ final class InventoryReader {
     store.getTotals().getStreams().restoreStreams(input);
     CatalogPage.addPages(unpagedEntries, pages);
     if (version >= FIRST_CATALOG_VERSION) {
+      SharedState.restoreParts(input, store);
       verifyCatalog(input);
     }
   }
@@ -191,6 +215,10 @@ final class InventoryReader {
       throw new IllegalArgumentException("event " + entry.getEventId() + " follows " + lastEventId);
     }
     lastEventId = entry.getEventId();
+    if (OrderIndexRun.isRunId(lastEventId)
+        && !lastEventId.equals(OrderIndexRun.formatId(runCount++))) {
+      throw new IllegalArgumentException("run " + lastEventId + " follows a gap");
+    }
     eventBytes += entry.length();
     unpagedEntries.add(entry);
     if (unpagedEntries.size() == CatalogPage.TARGET_ENTRY_COUNT) {

@@ -23,6 +23,9 @@ public final class Limits {
   public static final int MAX_SEATS_PER_BUYER = 10_000;
   public static final int MAX_SEATS_PER_WRITE = 1000;
   public static final int MAX_TRANSACTION_WRITES = 100;
+  public static final int MAX_GROUPS = 100_000;
+  public static final int MAX_GROUP_EVENTS = 200;
+  public static final int MAX_PAGE_EVENTS = 100;
   public static final int MAX_TEXT_BYTES = 256;
   public static final int MAX_TTL_SECONDS = 86_400;
   public static final int MAX_RECORD_BYTES = 65_536;
@@ -110,6 +113,12 @@ public final class Limits {
       String kind, String name, IllegalArgumentException invalid) {
     return new IllegalArgumentException(
         kind + " " + quoteText(name) + ": " + invalid.getMessage(), invalid);
+  }
+
+  static void checkGroup(String groupId) {
+    if (!groupId.isEmpty()) {
+      checkEventId("group", groupId);
+    }
   }
 
   static void checkCategory(String category) {

@@ -33,6 +33,10 @@ final class MemoryModel {
   private static final int CHANNEL_BYTES = 1024;
   private static final int CHANNEL_SECTION_BYTES = 32;
   private static final int SEATS_PER_CHANNEL_SEARCH_BYTE = 32;
+
+  /** For each group and each of its events, beyond the id. */
+  static final int GROUP_ITEM_BYTES = 128;
+
   private static final int EVENT_BYTES = 2560;
   private static final int SECTION_BYTES = 512;
   private static final int CATEGORY_BYTES = 256;

@@ -98,6 +98,28 @@ public sealed interface Query {
     }
   }
 
+  /** A group's limit and events. */
+  record GetGroup(String groupId) implements Query {
+    public GetGroup {
+      Limits.checkEventId("group_id", groupId);
+    }
+  }
+
+  /**
+   * A buyer's orders in the events after {@code afterEventId}, which is empty for the first page.
+   * Unless {@code afterOrderId} is 0, the later orders of that event precede them.
+   */
+  record ListBuyerOrders(String buyer, String afterEventId, long afterOrderId, int limit)
+      implements Query {
+    public ListBuyerOrders {
+      Limits.checkBuyer(buyer);
+      if (!afterEventId.isEmpty() || afterOrderId != 0) {
+        Limits.checkEventId("page_token", afterEventId);
+      }
+      Limits.checkRange("limit", limit, 1, Limits.MAX_PAGE_ITEMS);
+    }
+  }
+
   /** The events with ids above {@code afterEventId}, which is empty for the first page. */
   record ListEvents(String afterEventId, int limit) implements Query {
     public ListEvents {

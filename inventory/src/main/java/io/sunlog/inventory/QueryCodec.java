@@ -8,10 +8,11 @@ import io.sunlog.inventory.Query.GetSeatMap;
 import io.sunlog.inventory.Query.GetSeatRange;
 import io.sunlog.inventory.Query.ListEvents;
 import io.sunlog.inventory.Query.ListReservations;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The binary form of a {@link Query}: version, type, the event id (empty for the event list), then
- * the other fields in declaration order.
+ * The binary form of a {@link Query}: version, type, the event id (empty without one), then the
+ * other fields in declaration order.
  */
 public final class QueryCodec {
   private static final int GET_SEAT = 1;
@@ -27,6 +28,8 @@ public final class QueryCodec {
 
   // The type of inventory version 3.
   private static final int GET_EVENT_COUNTS = 9;
+  private static final int GET_GROUP = 10;
+  private static final int LIST_BUYER_ORDERS = 11;
   private static final int GET_CHANNEL_RANGE = 20;
   private static final int LIST_CHANNELS = 21;
   private static final int LIST_ACCESS_CODES = 22;
@@ -61,6 +64,15 @@ public final class QueryCodec {
                   .writeNumber(list.afterNumber())
                   .writeNumber(list.limit());
           case GetSeatMap get -> startQuery(GET_SEAT_MAP, get).writeNumber(get.firstSection());
+          case Query.GetGroup get ->
+              ByteWriter.startMessage(GET_GROUP).writeText("").writeText(get.groupId());
+          case Query.ListBuyerOrders list ->
+              ByteWriter.startMessage(LIST_BUYER_ORDERS)
+                  .writeText("")
+                  .writeText(list.buyer())
+                  .writeText(list.afterEventId())
+                  .writeNumber(list.afterOrderId())
+                  .writeNumber(list.limit());
           case ListEvents list ->
               ByteWriter.startMessage(LIST_EVENTS)
                   .writeText("")
@@ -75,6 +87,10 @@ public final class QueryCodec {
     ByteReader reader = new ByteReader();
     int type = reader.startMessage(bytes);
     String eventId = reader.readText();
+    if (type == LIST_EVENTS || type == GET_GROUP || type == LIST_BUYER_ORDERS) {
+      // An event id would give the query a scope, although every event affects it.
+      Limits.checkText("event_id", eventId, 0, 0);
+    }
     return reader.finishMessage(
         switch (type) {
           case GET_SEAT -> new GetSeat(eventId, reader.readInt());
@@ -96,13 +112,24 @@ public final class QueryCodec {
                   reader.readText(),
                   reader.readNumber(),
                   reader.readInt());
-          case LIST_EVENTS -> {
-            // An event id would give the query a scope, although every event affects it.
-            Limits.checkText("event_id", eventId, 0, 0);
-            yield new ListEvents(reader.readText(), reader.readInt());
-          }
+          case LIST_EVENTS -> new ListEvents(reader.readText(), reader.readInt());
+          case GET_GROUP -> new Query.GetGroup(reader.readText());
+          case LIST_BUYER_ORDERS ->
+              new Query.ListBuyerOrders(
+                  reader.readText(), reader.readText(), reader.readNumber(), reader.readInt());
           default -> throw new IllegalArgumentException("unknown query type " + type);
         });
+  }
+
+  /** Returns null if {@code bytes} are another query, or malformed. */
+  static Query.@Nullable ListBuyerOrders decodeIfBuyerOrders(byte[] bytes) {
+    try {
+      return new ByteReader().startMessage(bytes) == LIST_BUYER_ORDERS
+          ? (Query.ListBuyerOrders) decodeQuery(bytes)
+          : null;
+    } catch (IllegalArgumentException malformed) {
+      return null;
+    }
   }
 
   /** Returns the inventory version that introduced {@code type}. */

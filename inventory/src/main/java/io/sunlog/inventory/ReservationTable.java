@@ -54,6 +54,14 @@ final class ReservationTable {
     undoLog = log;
   }
 
+  /**
+   * Lets this thread search by buyer without the event's lock until the next change. A query and a
+   * command of another event can do so at the same time.
+   */
+  synchronized void prepareSharedReads() {
+    updateBuyerIndex();
+  }
+
   boolean isEmpty() {
     return records.getRecordCount() == 0;
   }

@@ -140,6 +140,19 @@ public sealed interface Result {
       EventSummary settings, int seatCount, int heldCount, int soldCount, int blockedCount)
       implements Result {}
 
+  /** A group's limit, and its events in ascending order. */
+  record GroupSummary(String groupId, int maxSeatsPerBuyer, List<String> eventIds)
+      implements Result {}
+
+  /**
+   * A page of a buyer's orders, and where the next starts. {@code lastEventId} is empty at the end.
+   */
+  record BuyerOrderPage(List<EventOrder> orders, String lastEventId, long lastOrderId)
+      implements Result {}
+
+  /** An item of a {@link BuyerOrderPage}. */
+  record EventOrder(String eventId, Reservation order) {}
+
   /** A page of the event list. */
   record EventPage(List<EventListing> events, boolean hasMore) implements Result {}
 

@@ -51,6 +51,8 @@ public final class ResultCodec {
   private static final int EVENT_COUNTS = 21;
   private static final int COMMITTED = 22;
   private static final int ABORTED = 23;
+  private static final int GROUP_SUMMARY = 24;
+  private static final int BUYER_ORDER_PAGE = 25;
   private static final int TRANSFERRED = 32;
   private static final int CHECKED_IN = 33;
   private static final int CHANNEL_CHANGED = 34;
@@ -92,6 +94,20 @@ public final class ResultCodec {
             ByteWriter header = ByteWriter.startMessage(COMMITTED);
             yield header.writeList(
                 committed.results(), item -> header.writeBytes(encodeResult(item)));
+          }
+          case Result.GroupSummary group -> {
+            ByteWriter header =
+                ByteWriter.startMessage(GROUP_SUMMARY)
+                    .writeText(group.groupId())
+                    .writeNumber(group.maxSeatsPerBuyer());
+            yield header.writeList(group.eventIds(), header::writeText);
+          }
+          case Result.BuyerOrderPage page -> {
+            ByteWriter header = ByteWriter.startMessage(BUYER_ORDER_PAGE);
+            header.writeList(
+                page.orders(),
+                item -> writeReservation(header.writeText(item.eventId()), item.order()));
+            yield header.writeText(page.lastEventId()).writeNumber(page.lastOrderId());
           }
           case Result.Aborted aborted ->
               ByteWriter.startMessage(ABORTED)
@@ -193,6 +209,17 @@ public final class ResultCodec {
           case DONE -> new Done();
           case REJECTED -> new Rejected(Rejection.findByCode(reader.readInt()));
           case COMMITTED -> new Result.Committed(reader.readList(() -> readWriteResult(reader)));
+          case GROUP_SUMMARY ->
+              new Result.GroupSummary(
+                  reader.readText(), reader.readInt(), reader.readList(reader::readText));
+          case BUYER_ORDER_PAGE ->
+              new Result.BuyerOrderPage(
+                  reader.readList(
+                      () ->
+                          new Result.EventOrder(
+                              reader.readText(), readReservation(ReservationKind.ORDER, reader))),
+                  reader.readText(),
+                  reader.readNumber());
           case ABORTED -> new Result.Aborted(reader.readInt(), readWriteResult(reader));
           case HELD -> new Held(reader.readNumber(), reader.readSeats(), reader.readInt());
           case SOLD -> new Sold(reader.readNumber(), reader.readSeats());

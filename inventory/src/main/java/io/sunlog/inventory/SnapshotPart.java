@@ -22,7 +22,11 @@ enum SnapshotPart {
   /** An {@link #EXTENDED_EVENT} that is followed by {@link SaleTimes}. */
   SCHEDULED_EVENT,
   CHANNELS,
-  ACCESS_CODE_PAGE;
+  ACCESS_CODE_PAGE,
+  GROUP,
+  ORDER_INDEX,
+  ORDER_INDEX_CHUNK,
+  ORDER_INDEX_RUN;
 
   private static final SnapshotPart[] VALUES = values();
   private static final int MAX_BODY_BYTES = 8 << 20;

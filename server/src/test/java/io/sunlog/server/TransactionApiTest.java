@@ -6,13 +6,18 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.TextFormat;
 import io.sunlog.api.FeedEntries;
+import io.sunlog.api.v1.CreateOrderRequest;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.api.v1.Order;
+import io.sunlog.api.v1.OrderPage;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.ClientOptions;
+import io.sunlog.client.Inventory;
 import io.sunlog.client.SeatStates;
 import io.sunlog.client.SeatStream;
 import io.sunlog.client.SunlogClient;
@@ -33,7 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Uses transactions through each transport, the change feed and the seat stream. */
+/** Uses transactions and groups through each transport, the change feed and the seat stream. */
 @Timeout(120)
 class TransactionApiTest {
   private static ServerConfiguration configuration;
@@ -191,6 +196,49 @@ class TransactionApiTest {
 
       await().untilAsserted(() -> assertThat(seats.getStates()).isEqualTo("fsfs"));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void groupLimitsABuyerWhoseOrdersAreListedAcrossEvents(Transport transport) throws Exception {
+    String name = "tour-" + transport;
+    try (SunlogClient client = connectClient(transport)) {
+      Inventory inventory = client.getInventory();
+      inventory.createGroup(name, 1).getValueOrThrow();
+      inventory.updateGroup(name, 3).getValueOrThrow();
+      List<String> reasons = new ArrayList<>();
+      for (String eventId : List.of(name + "-b", name + "-a")) {
+        sendWrite(
+            "/v1/events",
+            "'event_id':'%s','group':'%s','sections':[{'name':'a','seats':4}]"
+                .formatted(eventId, name));
+        var order =
+            CreateOrderRequest.newBuilder().setEventId(eventId).setBuyer(name).setCount(1).build();
+        reasons.add(inventory.createOrder(order).getReason());
+        reasons.add(inventory.createOrder(order).getReason());
+      }
+      var list = ListBuyerOrdersRequest.newBuilder().setBuyer(name).setLimit(2);
+      OrderPage first = inventory.listBuyerOrders(list.build()).getValueOrThrow();
+      OrderPage last =
+          inventory
+              .listBuyerOrders(list.setPageToken(first.getNextPageToken()).build())
+              .getValueOrThrow();
+
+      assertThat(reasons).containsExactly("", "", "", "buyer_limit");
+      assertThat(first.getOrdersList())
+          .map(Order::getEventId)
+          .containsExactly(name + "-a", name + "-b");
+      assertThat(last.getOrdersList()).flatMap(Order::getSeatsList).containsExactly(1);
+      assertThat(last.getNextPageToken()).isEmpty();
+      assertThat(inventory.getGroup(name).getValueOrThrow().getEventIdsList())
+          .containsExactly(name + "-a", name + "-b");
+      assertThat(inventory.getEventTotals(name + "-a").getValueOrThrow().getGroup())
+          .isEqualTo(name);
+      assertThat(inventory.deleteGroup(name).getReason()).isEqualTo("group_not_empty");
+    }
+    assertThat(http.sendGet("/v1/orders").getText("message")).startsWith("buyer must be");
+    assertThat(http.sendGet("/v1/orders?buyer=ana&page_token=e~7").getText("message"))
+        .startsWith("page_token");
   }
 
   private static SunlogClient connectClient(Transport transport) {

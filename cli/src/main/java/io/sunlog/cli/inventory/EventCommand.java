@@ -49,13 +49,16 @@ public final class EventCommand {
             .setMaxSeatsPerBuyer(maxSeatsPerBuyer)
             .addAllSections(map.getSectionsList())
             .addAllCategories(map.getCategoriesList());
-    schedule.setFields(request::setOpensAt, request::setClosesAt, request::setRegion);
+    schedule.setFields(
+        request::setOpensAt, request::setClosesAt, request::setRegion, request::setGroup);
     request.setOnSale(!closed && request.getOpensAt().isEmpty());
     write.runWrite(
         remote, Request.newBuilder().setCreateEvent(request), InventoryText::formatAcknowledgement);
   }
 
-  @Command(name = "update", description = "Change an event's schedule. An empty value removes one.")
+  @Command(
+      name = "update",
+      description = "Change an event's schedule or group. An empty value removes one.")
   void updateEvent(
       @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
       @Mixin ScheduleOptions schedule,
@@ -63,7 +66,8 @@ public final class EventCommand {
       @Mixin WriteOptions write)
       throws IOException {
     var request = UpdateEventRequest.newBuilder().setEventId(eventId);
-    schedule.setFields(request::setOpensAt, request::setClosesAt, request::setRegion);
+    schedule.setFields(
+        request::setOpensAt, request::setClosesAt, request::setRegion, request::setGroup);
     write.runWrite(
         remote, Request.newBuilder().setUpdateEvent(request), InventoryText::formatAcknowledgement);
   }

@@ -9,6 +9,7 @@ import io.sunlog.api.v1.ExchangeResult;
 import io.sunlog.api.v1.Hold;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.Order;
+import io.sunlog.api.v1.OrderPage;
 import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.RefundResult;
 import io.sunlog.api.v1.Response;
@@ -166,7 +167,8 @@ final class InventoryText {
     return TextTable.escapeText(
         (event.hasOpensAt() ? ", opens at " + event.getOpensAt() : "")
             + (event.hasClosesAt() ? ", closes at " + event.getClosesAt() : "")
-            + (event.hasRegion() ? ", for " + event.getRegion() : ""));
+            + (event.hasRegion() ? ", for " + event.getRegion() : "")
+            + (event.hasGroup() ? ", in group " + event.getGroup() : ""));
   }
 
   private static String formatCategories(EventSummary event) {
@@ -248,6 +250,15 @@ final class InventoryText {
       table.addRow(order.getOrderId(), order.getBuyer(), seats, order.getPaymentReference());
     }
     return PageOptions.formatPage(table, nextPageToken);
+  }
+
+  static String formatBuyerOrders(OrderPage page) {
+    TextTable table = new TextTable("EVENT", "ORDER", "SEATS", "PAYMENT REFERENCE");
+    for (Order order : page.getOrdersList()) {
+      String seats = formatSeats(order.getSeatsList());
+      table.addRow(order.getEventId(), order.getOrderId(), seats, order.getPaymentReference());
+    }
+    return PageOptions.formatPage(table, page.getNextPageToken());
   }
 
   private static String formatSeats(List<Integer> seats) {

@@ -1,6 +1,7 @@
 package io.sunlog.cli.inventory;
 
 import io.sunlog.api.v1.CheckInRequest;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.Request;
@@ -204,15 +205,33 @@ public final class OrderCommand {
         order -> InventoryText.formatOrders(List.of(order), ""));
   }
 
-  @Command(name = "list", description = "List an event's orders.")
+  @Command(name = "list", description = "List an event's orders, or a buyer's in all events.")
   void listOrders(
-      @Parameters(index = "0", paramLabel = "EVENT", description = "The event id.") String eventId,
+      @Parameters(
+              index = "0",
+              arity = "0..1",
+              paramLabel = "EVENT",
+              description = "The event id. Default: all, with --buyer.")
+          @Nullable String eventId,
       @Option(names = "--buyer", paramLabel = "BUYER", description = "Default: every buyer.")
           Optional<String> buyer,
       @Mixin PageOptions page,
       @Mixin ReadOptions read,
       @Mixin RemoteOptions remote)
       throws IOException {
+    if (eventId == null) {
+      var ofBuyer =
+          ListBuyerOrdersRequest.newBuilder()
+              .setBuyer(
+                  buyer.orElseThrow(() -> remote.createUsageError("give EVENT, --buyer or both")))
+              .setLimit(page.limit)
+              .setPageToken(page.pageToken);
+      read.runRead(
+          remote,
+          inventory -> inventory.listBuyerOrders(ofBuyer.build()),
+          InventoryText::formatBuyerOrders);
+      return;
+    }
     var request =
         ListOrdersRequest.newBuilder()
             .setEventId(eventId)

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that schedule a sale. The server validates their values. */
+/** The options that schedule a sale and name its group. The server validates their values. */
 final class ScheduleOptions {
   @Option(
       names = "--opens-at",
@@ -22,11 +22,21 @@ final class ScheduleOptions {
       description = "The buyers' region, to which the leader moves before the opening.")
   private @Nullable String region;
 
+  @Option(
+      names = "--group",
+      paramLabel = "GROUP",
+      description = "The group whose limit for each buyer applies.")
+  private @Nullable String group;
+
   /** Passes each given option to its setter. */
   void setFields(
-      Consumer<String> setOpensAt, Consumer<String> setClosesAt, Consumer<String> setRegion) {
+      Consumer<String> setOpensAt,
+      Consumer<String> setClosesAt,
+      Consumer<String> setRegion,
+      Consumer<String> setGroup) {
     Optional.ofNullable(opensAt).ifPresent(setOpensAt);
     Optional.ofNullable(closesAt).ifPresent(setClosesAt);
     Optional.ofNullable(region).ifPresent(setRegion);
+    Optional.ofNullable(group).ifPresent(setGroup);
   }
 }

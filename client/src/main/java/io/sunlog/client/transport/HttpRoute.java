@@ -81,6 +81,11 @@ record HttpRoute(HttpMethod method, List<String> segments, @Nullable FieldDescri
           createRoute(GET, event + "/access-codes", ResultCase.ACCESS_CODE_PAGE);
       case GET_SEAT_MAP -> createRoute(GET, event + "/map", ResultCase.SEAT_MAP);
       case REFUND_ORDER -> createRoute(POST, order + "/refund", ResultCase.REFUND_RESULT);
+      case CREATE_GROUP -> createRoute(POST, "groups", none);
+      case UPDATE_GROUP -> createRoute(POST, "groups/:group_id/update", none);
+      case DELETE_GROUP -> createRoute(POST, "groups/:group_id/delete", none);
+      case GET_GROUP -> createRoute(GET, "groups/:group_id", ResultCase.EVENT_GROUP);
+      case LIST_BUYER_ORDERS -> createRoute(GET, "orders", ResultCase.ORDER_PAGE);
       case EXECUTE_TRANSACTION -> createRoute(POST, "transactions", ResultCase.TRANSACTION_RESULT);
       case APPEND_RECORD -> createRoute(POST, "log", ResultCase.STREAM_RESULT);
       case GET_SEAT -> createRoute(GET, event + "/seats/:seat", ResultCase.SEAT);

@@ -19,12 +19,20 @@ public enum Role {
           LIST_CHANNELS,
           GET_EVENT,
           LIST_EVENTS,
+          GET_GROUP,
           GET_STATUS,
           GET_POLICY,
           EXPLAIN_CONTROLLER ->
           READ;
       // These reads show buyers, payment references and access codes.
-      case LIST_ACCESS_CODES, GET_HOLD, GET_ORDER, LIST_HOLDS, LIST_ORDERS, READ_LOG -> FEED;
+      case LIST_ACCESS_CODES,
+          GET_HOLD,
+          GET_ORDER,
+          LIST_HOLDS,
+          LIST_ORDERS,
+          LIST_BUYER_ORDERS,
+          READ_LOG ->
+          FEED;
       case CREATE_CLIENT,
           CREATE_EVENT,
           UPDATE_EVENT,
@@ -38,6 +46,9 @@ public enum Role {
           CREATE_ORDER,
           REFUND_ORDER,
           EXCHANGE_SEATS,
+          DELETE_GROUP,
+          UPDATE_GROUP,
+          CREATE_GROUP,
           EXECUTE_TRANSACTION,
           ADD_SECTIONS,
           BLOCK_SEATS,

@@ -7,9 +7,11 @@ import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.CancelEventRequest;
 import io.sunlog.api.v1.CloseEventRequest;
 import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateGroupRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.DeleteEventRequest;
+import io.sunlog.api.v1.DeleteGroupRequest;
 import io.sunlog.api.v1.ExchangeSeatsRequest;
 import io.sunlog.api.v1.ExtendHoldRequest;
 import io.sunlog.api.v1.OpenEventRequest;
@@ -19,6 +21,7 @@ import io.sunlog.api.v1.ReleaseHoldRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.UnblockSeatsRequest;
+import io.sunlog.api.v1.UpdateGroupRequest;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.SeatSet;
@@ -89,14 +92,26 @@ final class CommandFormatter {
               : request.setUnblockSeats(formatUnblock(set));
       case Command.CancelEvent cancel ->
           request.setCancelEvent(CancelEventRequest.newBuilder().setEventId(cancel.eventId()));
+      case Command.CreateGroup create ->
+          request.setCreateGroup(
+              CreateGroupRequest.newBuilder()
+                  .setGroupId(create.groupId())
+                  .setMaxSeatsPerBuyer(create.maxSeatsPerBuyer()));
+      case Command.UpdateGroup update ->
+          request.setUpdateGroup(
+              UpdateGroupRequest.newBuilder()
+                  .setGroupId(update.groupId())
+                  .setMaxSeatsPerBuyer(update.maxSeatsPerBuyer()));
+      case Command.DeleteGroup delete ->
+          request.setDeleteGroup(DeleteGroupRequest.newBuilder().setGroupId(delete.groupId()));
       case Command.Transaction transaction ->
           request.setExecuteTransaction(TransactionTranslator.formatTransaction(transaction));
       case Command.AppendToStream append -> request.setAppendRecord(formatAppend(append));
       case Command.AppendRecord append ->
           request.setAppendRecord(
               AppendRecordRequest.newBuilder().setData(ByteString.copyFrom(append.data())));
-      case Command.ExpireHolds _ ->
-          throw new IllegalArgumentException("an expiry is not a client write");
+      case Command.ExpireHolds _, Command.IndexOrders _ ->
+          throw new IllegalArgumentException(command + " is not a client write");
     };
   }
 

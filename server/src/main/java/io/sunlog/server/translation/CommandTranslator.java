@@ -120,6 +120,18 @@ final class CommandTranslator {
         yield new Command.SetBlocked(unblock.getEventId(), false, seats, unblock.getNote());
       }
       case CANCEL_EVENT -> new Command.CancelEvent(request.getCancelEvent().getEventId());
+      case CREATE_GROUP ->
+          new Command.CreateGroup(
+              request.getCreateGroup().getGroupId(),
+              request.getCreateGroup().getMaxSeatsPerBuyer());
+      case UPDATE_GROUP -> {
+        if (!request.getUpdateGroup().hasMaxSeatsPerBuyer()) {
+          throw new IllegalArgumentException("max_seats_per_buyer is required");
+        }
+        yield new Command.UpdateGroup(
+            request.getUpdateGroup().getGroupId(), request.getUpdateGroup().getMaxSeatsPerBuyer());
+      }
+      case DELETE_GROUP -> new Command.DeleteGroup(request.getDeleteGroup().getGroupId());
       case EXECUTE_TRANSACTION ->
           TransactionTranslator.parseTransaction(request.getExecuteTransaction());
       case APPEND_RECORD -> parseRecord(request.getAppendRecord());

@@ -157,6 +157,8 @@ public final class FeedTranslator {
         Command command = CommandCodec.decodeCommand(scheduled.command());
         if (command instanceof Command.ExpireHolds expire) {
           entry.setExpiry(formatExpiry(expire, applied));
+        } else if (command instanceof Command.IndexOrders) {
+          entry.setPadding(PaddingEntry.getDefaultInstance());
         } else {
           Command.SetOnSaleAsScheduled set = (Command.SetOnSaleAsScheduled) command;
           entry.setWrite(

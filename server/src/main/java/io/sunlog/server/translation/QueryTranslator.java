@@ -1,16 +1,19 @@
 package io.sunlog.server.translation;
 
 import io.sunlog.api.v1.GetSeatRangeRequest;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.Query;
 import io.sunlog.inventory.ReservationKind;
+import io.sunlog.inventory.Result;
 
 /** Converts API reads to inventory queries. */
 final class QueryTranslator {
   private static final int DEFAULT_PAGE_ITEMS = 100;
+  private static final String TOKEN_SEPARATOR = "~";
 
   private QueryTranslator() {}
 
@@ -42,6 +45,8 @@ final class QueryTranslator {
       case LIST_ACCESS_CODES ->
           ChannelTranslator.parseCodeList(
               request.getListAccessCodes(), getLimit(request.getListAccessCodes().getLimit()));
+      case GET_GROUP -> new Query.GetGroup(request.getGetGroup().getGroupId());
+      case LIST_BUYER_ORDERS -> parseBuyerOrders(request.getListBuyerOrders());
       case GET_HOLD ->
           new Query.GetReservation(
               request.getGetHold().getEventId(),
@@ -76,6 +81,22 @@ final class QueryTranslator {
           throw new IllegalArgumentException(
               request.getOperationCase() + " is not an inventory read");
     };
+  }
+
+  /** Returns the token of the page after {@code page}: an event id, and maybe an order id. */
+  static String formatPageToken(Result.BuyerOrderPage page) {
+    return page.lastOrderId() == 0
+        ? page.lastEventId()
+        : page.lastEventId() + TOKEN_SEPARATOR + ReservationIds.ORDER.formatId(page.lastOrderId());
+  }
+
+  private static Query parseBuyerOrders(ListBuyerOrdersRequest list) {
+    String[] token = list.getPageToken().split(TOKEN_SEPARATOR, 2);
+    return new Query.ListBuyerOrders(
+        list.getBuyer(),
+        token[0],
+        token.length == 1 ? 0 : ReservationIds.ORDER.parsePageToken(token[1]),
+        getLimit(list.getLimit()));
   }
 
   private static int getLimit(int requested) {

@@ -6,6 +6,7 @@ import io.sunlog.api.v1.AddedSections;
 import io.sunlog.api.v1.BlockResult;
 import io.sunlog.api.v1.CategorySummary;
 import io.sunlog.api.v1.ChannelResult;
+import io.sunlog.api.v1.EventGroup;
 import io.sunlog.api.v1.EventListing;
 import io.sunlog.api.v1.EventPage;
 import io.sunlog.api.v1.EventSummary;
@@ -53,6 +54,24 @@ final class ResultTranslator {
           response.setOutcome(Outcome.OUTCOME_REJECTED).setReason(rejected.rejection().getReason());
       case Result.Committed committed ->
           response.setTransactionResult(TransactionTranslator.formatCommitted(index, committed));
+      case Result.GroupSummary group ->
+          response.setEventGroup(
+              EventGroup.newBuilder()
+                  .setGroupId(group.groupId())
+                  .setMaxSeatsPerBuyer(group.maxSeatsPerBuyer())
+                  .addAllEventIds(group.eventIds()));
+      case Result.BuyerOrderPage page ->
+          response.setOrderPage(
+              OrderPage.newBuilder()
+                  .addAllOrders(
+                      page.orders().stream()
+                          .map(
+                              item ->
+                                  formatOrder(item.order()).toBuilder()
+                                      .setEventId(item.eventId())
+                                      .build())
+                          .toList())
+                  .setNextPageToken(QueryTranslator.formatPageToken(page)));
       case Result.Aborted aborted -> TransactionTranslator.formatAborted(index, aborted);
       case Result.Held held ->
           response.setHoldResult(

@@ -12,7 +12,10 @@ import java.time.OffsetDateTime;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Converts {@code opens_at}, {@code closes_at} and {@code region} to and from the inventory's. */
+/**
+ * Converts {@code opens_at}, {@code closes_at}, {@code region} and {@code group} to and from the
+ * inventory's.
+ */
 final class SaleTimesTranslator {
   private SaleTimesTranslator() {}
 
@@ -20,7 +23,8 @@ final class SaleTimesTranslator {
     return new SaleTimes(
         parseTime("opens_at", create.getOpensAt()),
         parseTime("closes_at", create.getClosesAt()),
-        create.getRegion());
+        create.getRegion(),
+        create.getGroup());
   }
 
   static Command parseUpdate(UpdateEventRequest update) {
@@ -28,7 +32,8 @@ final class SaleTimesTranslator {
         update.getEventId(),
         update.hasOpensAt() ? parseTime("opens_at", update.getOpensAt()) : null,
         update.hasClosesAt() ? parseTime("closes_at", update.getClosesAt()) : null,
-        update.hasRegion() ? update.getRegion() : null);
+        update.hasRegion() ? update.getRegion() : null,
+        update.hasGroup() ? update.getGroup() : null);
   }
 
   static UpdateEventRequest.Builder formatUpdate(Command.UpdateEvent update) {
@@ -39,18 +44,21 @@ final class SaleTimesTranslator {
     Optional.ofNullable(update.closesAtMillis())
         .ifPresent(timeMillis -> request.setClosesAt(formatTime(timeMillis)));
     Optional.ofNullable(update.region()).ifPresent(request::setRegion);
+    Optional.ofNullable(update.group()).ifPresent(request::setGroup);
     return request;
   }
 
   static CreateEventRequest.Builder formatCreation(SaleTimes times) {
     CreateEventRequest.Builder request = CreateEventRequest.newBuilder();
-    setFields(times, request::setOpensAt, request::setClosesAt, request::setRegion);
+    setFields(
+        times, request::setOpensAt, request::setClosesAt, request::setRegion, request::setGroup);
     return request;
   }
 
   static EventSummary.Builder formatSummary(SaleTimes times) {
     EventSummary.Builder summary = EventSummary.newBuilder();
-    setFields(times, summary::setOpensAt, summary::setClosesAt, summary::setRegion);
+    setFields(
+        times, summary::setOpensAt, summary::setClosesAt, summary::setRegion, summary::setGroup);
     return summary;
   }
 
@@ -58,12 +66,16 @@ final class SaleTimesTranslator {
       SaleTimes times,
       Consumer<String> setOpensAt,
       Consumer<String> setClosesAt,
-      Consumer<String> setRegion) {
+      Consumer<String> setRegion,
+      Consumer<String> setGroup) {
     if (times.opensAtMillis() != SaleTimes.NO_TIME) {
       setOpensAt.accept(formatTime(times.opensAtMillis()));
     }
     if (times.closesAtMillis() != SaleTimes.NO_TIME) {
       setClosesAt.accept(formatTime(times.closesAtMillis()));
+    }
+    if (!times.group().isEmpty()) {
+      setGroup.accept(times.group());
     }
     if (!times.region().isEmpty()) {
       setRegion.accept(times.region());

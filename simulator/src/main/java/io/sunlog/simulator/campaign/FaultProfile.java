@@ -19,6 +19,6 @@ public enum FaultProfile {
   /** The standard faults, with conditional appends to named streams. */
   STREAMS,
 
-  /** The standard faults, with writes that span events. */
+  /** The standard faults, with transactions, groups and reads across events. */
   TRANSACTIONS
 }

@@ -29,7 +29,7 @@ final class RandomRequests {
   private final Set<String> cancelledEvents = new HashSet<>();
   private @Nullable RandomSchedules schedules;
   private @Nullable RandomAppends appends;
-  private boolean drawsTransactions;
+  private @Nullable RandomGroups groups;
   private @Nullable RandomPresales presales;
 
   RandomRequests(RandomChoices choices) {
@@ -45,8 +45,9 @@ final class RandomRequests {
     schedules = added;
   }
 
+  /** Adds transactions, groups, and reads across events. */
   void addTransactions() {
-    drawsTransactions = true;
+    groups = new RandomGroups(choices::drawIndex, BUYERS);
   }
 
   void addPresales() {
@@ -59,7 +60,10 @@ final class RandomRequests {
       return appends.drawAppend();
     }
     Request write = drawSingleWrite();
-    if (drawsTransactions && InventoryModel.isTransactional(write) && choices.drawBoolean(0.4)) {
+    if (groups != null && choices.drawBoolean(0.1)) {
+      return groups.drawWrite(choices.drawElement(EVENT_IDS));
+    }
+    if (groups != null && InventoryModel.isTransactional(write) && choices.drawBoolean(0.4)) {
       return drawTransaction(write);
     }
     return schedules == null ? write : schedules.varyWrite(write);
@@ -209,6 +213,9 @@ final class RandomRequests {
   }
 
   Request drawRead() {
+    if (groups != null && choices.drawBoolean(0.15)) {
+      return groups.drawRead();
+    }
     String eventId = choices.drawElement(EVENT_IDS);
     Reservation hold = drawReservation(holds, "h1");
     Reservation order = drawReservation(orders, "o1");

@@ -46,7 +46,7 @@ public final class ReadMonitor {
       if (outcome instanceof Outcome.Answered answer
           && answer.index() < submissionIndex
           && resetCount == submissionResetCount) {
-        if (!Arrays.equals(answer.result(), expected)) {
+        if (!Arrays.equals(answer.result(), expected) && !isShortenedPage(answer.result())) {
           throw InvariantViolation.createDivergence(
               Kind.OUTDATED_READ,
               new Divergence.OutdatedRead(
@@ -63,6 +63,13 @@ public final class ReadMonitor {
         }
       }
     };
+  }
+
+  /** Such a page ends where its replica's memory requires, so only the history check covers it. */
+  private static boolean isShortenedPage(byte[] result) {
+    return ResultCodec.decodeResult(result) instanceof Result.BuyerOrderPage page
+        && !page.lastEventId().isEmpty()
+        && page.lastOrderId() == 0;
   }
 
   /** Returns whether a hold that was due at {@code logTimeMillis} has not expired yet. */

@@ -217,8 +217,9 @@ class PagedInventoryTest implements SnapshotReader {
     disk.losePower();
     startReplica(createCountingFileSystem());
 
-    // One read of the event with the hold, and the catalog twice.
-    assertThat(readBytes).isLessThan(sizeBytes / 8);
+    // One read of the event with the hold, and the catalog and the order index's tail twice.
+    long indexBytes = computeIndexBytes(500);
+    assertThat(readBytes - 2 * indexBytes).isLessThan((sizeBytes - indexBytes) / 8);
     assertThat(pager.getResidentBytes()).isLessThan(inventory.getModelledBytes() / 100);
     assertThat(inventory.getDueCommands(Long.MAX_VALUE))
         .hasSize(1)
@@ -239,7 +240,7 @@ class PagedInventoryTest implements SnapshotReader {
     assertThat(pager.findQueryLoads(encodeEventQuery("e0"))).containsExactly("e0");
     var saved = fixture.saveSnapshot(new LogPosition(1, log.size()), inventory.captureSnapshot());
 
-    long eventBytes = saved.snapshot().sizeBytes() / EVENT_COUNT;
+    long eventBytes = (saved.snapshot().sizeBytes() - computeIndexBytes(500)) / EVENT_COUNT;
     assertThat(saved.changedBytes()).isBetween(eventBytes / 5, eventBytes / 2);
     assertSameState();
   }
@@ -328,6 +329,88 @@ class PagedInventoryTest implements SnapshotReader {
     assertThat(disk.listFiles()).doesNotContain(FIRST_DATA_FILE);
     restartReplica();
     assertSameState();
+  }
+
+  @Test
+  void buyersOrdersComeFromAFewReadsOfAStoredRunThatAPeerCanRepair() throws IOException {
+    startReplica(disk);
+    fillEvents(0);
+    var oneSeat = new SeatSelection.BestAvailable(1, "", true);
+    applyCommand(new Command.CreateOrder("e7", "ana", oneSeat, ""));
+    applyCommand(new Command.CreateEvent("large", List.of(new Section("a", 600_000, 0)), 0, true));
+    for (int first = 0; first < 540_000; first += 100) {
+      applyCommand(
+          new Command.Transaction(
+              IntStream.range(first, first + 100)
+                  .<Command.EventCommand>mapToObj(
+                      number -> new Command.CreateOrder("large", "b" + number, oneSeat, ""))
+                  .toList()));
+    }
+    applyCommand(new Command.DeleteEvent("large", true));
+    applyCommand(new Command.CreateOrder("e3", "ana", oneSeat, ""));
+    byte[] query = QueryCodec.encodeQuery(new Query.ListBuyerOrders("ana", "", 0, 10));
+    byte[] expected = reference.executeQuery(query);
+    assertThat(((Result.BuyerOrderPage) ResultCodec.decodeResult(expected)).orders())
+        .map(Result.EventOrder::eventId)
+        .containsExactly("e3", "e7");
+    saveSnapshot();
+    PagedInventoryTest peer = new PagedInventoryTest();
+    peer.startReplica(disk.copy());
+    disk.losePower();
+    startReplica(createCountingFileSystem());
+    readBytes = 0;
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(pager.findQueryLoads(query)).hasSize(1 + round);
+      for (String unit : pager.findQueryLoads(query)) {
+        pager.loadUnit(unit);
+      }
+    }
+    long loadedBytes = readBytes;
+    assertThat(pager.findQueryLoads(query)).isEmpty();
+    assertThat(inventory.executeQuery(query)).isEqualTo(expected);
+    assertThat(readBytes).isEqualTo(loadedBytes).isBetween(1L, 500_000L);
+
+    restartReplica();
+    disk.setUnreadableRange(FIRST_DATA_FILE, 1_000_000, 2_500_000);
+    assertThatThrownBy(() -> writeSnapshot(inventory.captureSnapshot()))
+        .isInstanceOf(IOException.class);
+    assertThat(pager.listDamagedUnits()).hasSize(1);
+    StoredUnit run = pager.listDamagedUnits().getFirst();
+    pager.repairUnit(
+        run,
+        new ByteArrayInputStream(writeSnapshot(peer.pager.findStoredBytes(run).orElseThrow())));
+    assertThat(inventory.executeQuery(query)).isEqualTo(expected);
+    assertSameState();
+    byte[] snapshot = writeSnapshot(inventory.captureSnapshot());
+    StateMachine restored =
+        new InventoryFactory()
+            .restoreSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot)));
+    assertThat(restored.executeQuery(query)).isEqualTo(expected);
+    assertThat(writeSnapshot(restored.captureSnapshot())).isEqualTo(snapshot);
+  }
+
+  @Test
+  void writeOfAGroupNamesTheLoadsOfAllItsEvents() throws IOException {
+    startReplica(disk);
+    fillEvents(1);
+    applyCommand(new Command.CreateGroup("tour", 5));
+    List.of("e1", "e2", "e3")
+        .forEach(
+            eventId -> applyCommand(new Command.UpdateEvent(eventId, null, null, null, "tour")));
+    saveSnapshot();
+    restartReplica();
+    pager.loadUnit("e1");
+    byte[] order =
+        CommandCodec.encodeCommand(
+            new Command.CreateOrder(
+                "e1", "buyer-0", new SeatSelection.BestAvailable(1, "", true), ""));
+
+    assertThat(pager.isScopeResident(inventory.getCommandScope(order))).isFalse();
+    assertThat(pager.findCommandLoads(order)).containsExactlyInAnyOrder("e2", "e3");
+    applyCommand(order);
+    assertThat(ResultCodec.decodeResult(results.getLast()))
+        .isEqualTo(new Result.Rejected(Rejection.BUYER_LIMIT));
   }
 
   @Test
@@ -447,6 +530,11 @@ class PagedInventoryTest implements SnapshotReader {
 
   private static long computeTime(long index) {
     return 10 * index;
+  }
+
+  /** Returns the size of the order index after {@link #fillEvents}. */
+  private static long computeIndexBytes(int orderCount) {
+    return 7L * orderCount * EVENT_COUNT;
   }
 
   private void fillEvents(int orderCount) {

@@ -48,6 +48,8 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Query.GetSeatRange("e", 0, 12, "c"),
             new Query.ListChannels("e"),
             new Query.ListAccessCodes("e", "", 0, 2),
+            new Query.GetGroup("g"),
+            new Query.ListBuyerOrders("x", "e", 1, 2),
             new Query.ListEvents("", 2));
     List<Row> rows =
         List.of(
@@ -101,6 +103,9 @@ final class InventoryFuzzTarget implements FuzzTarget {
             new Command.RefundOrder("e", "x", 4, new int[] {1}),
             new Command.ExchangeSeats(
                 "e", "x", 4, new int[0], new SeatSelection.BestAvailable(1, "", true), "p"),
+            new Command.CreateGroup("g", 2),
+            new Command.UpdateEvent("e", null, null, null, "g"),
+            new Command.IndexOrders("e"),
             new Command.Transaction(
                 List.of(
                     new Command.ReleaseHold("e", "x", 2),

@@ -55,7 +55,13 @@ final class InventoryComparison {
           .getClientId();
 
   private record AppliedCommand(
-      long index, long timeMillis, long budgetBytes, int version, byte[] command, byte[] result) {}
+      long index,
+      long timeMillis,
+      long budgetBytes,
+      long diskBudgetBytes,
+      int version,
+      byte[] command,
+      byte[] result) {}
 
   private final InventoryModel model = new InventoryModel();
   private final InventoryModel feedModel = new InventoryModel();
@@ -65,6 +71,7 @@ final class InventoryComparison {
   private long index;
   private long timeMillis;
   private long budgetBytes = Long.MAX_VALUE;
+  private long diskBudgetBytes;
   private int version = StateMachine.INITIAL_VERSION;
 
   void enableLatestVersion() {
@@ -104,6 +111,14 @@ final class InventoryComparison {
     feedModel.setMemoryBudget(budgetBytes);
   }
 
+  /** Lets memory hold the indexes, and about {@code share} of the events. */
+  void limitWorkingSet(double share) {
+    diskBudgetBytes = 1L << 50;
+    List.of(model, feedModel).forEach(replica -> replica.setDiskBudget(diskBudgetBytes));
+    inventory.setDiskBudget(diskBudgetBytes);
+    setSpareBytes((long) ((share - 1) * model.getModelledBytes()));
+  }
+
   /** Executes a valid write or read, and returns the inventory's response. */
   Response executeRequest(Request.Builder builder) {
     Request request = builder.build();
@@ -114,7 +129,7 @@ final class InventoryComparison {
     byte[] result = inventory.executeQuery(read.query());
     Outcome outcome = new Outcome.Answered(index, ReadStrategy.LEADER, timeMillis, result);
     Response actual = REQUESTS.translateOutcome(read, outcome).build();
-    compareResults(request, actual, model.executeRead(request));
+    compareResults(request, actual, model.executeRead(request, actual));
     return actual;
   }
 
@@ -129,9 +144,15 @@ final class InventoryComparison {
     int totalCount = 0;
     List<byte[]> commands = inventory.getDueCommands(timeMillis);
     while (!commands.isEmpty()) {
-      int expiredCount = commands.stream().mapToInt(this::applyExpiry).sum();
-      assertThat(expiredCount).as("holds expired by the due commands").isPositive();
-      totalCount += expiredCount;
+      for (byte[] command : commands) {
+        if (CommandCodec.decodeCommand(command) instanceof Command.IndexOrders) {
+          applyCommand(command);
+        } else {
+          int expiredCount = applyExpiry(command);
+          assertThat(expiredCount).as("holds expired by a due command").isPositive();
+          totalCount += expiredCount;
+        }
+      }
       commands = inventory.getDueCommands(timeMillis);
     }
     return totalCount;
@@ -150,6 +171,7 @@ final class InventoryComparison {
     assertThat(input.available()).as("unread snapshot bytes").isZero();
     for (AppliedCommand applied : commandsSinceCapture) {
       inventory.setMemoryBudget(applied.budgetBytes());
+      inventory.setDiskBudget(applied.diskBudgetBytes());
       inventory.enableVersion(applied.version());
       assertThat(inventory.apply(applied.index(), applied.timeMillis(), applied.command()))
           .as("the replayed result at index %d", applied.index())
@@ -157,6 +179,7 @@ final class InventoryComparison {
     }
     inventory.setMemoryBudget(budgetBytes);
     inventory.enableVersion(version);
+    inventory.setDiskBudget(diskBudgetBytes);
     commandsSinceCapture.clear();
     capturedSnapshot = inventory.captureSnapshot();
     assertThat(Digests.computeDigest(capturedSnapshot))
@@ -195,7 +218,8 @@ final class InventoryComparison {
   private byte[] applyCommand(byte[] command) {
     byte[] result = inventory.apply(++index, timeMillis, command);
     commandsSinceCapture.add(
-        new AppliedCommand(index, timeMillis, budgetBytes, version, command, result));
+        new AppliedCommand(
+            index, timeMillis, budgetBytes, diskBudgetBytes, version, command, result));
     return result;
   }
 

@@ -9,13 +9,16 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.Section;
+import io.sunlog.simulator.campaign.RandomGroups;
 import io.sunlog.simulator.campaign.RandomPresales;
+import io.sunlog.simulator.cluster.InventoryRequests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +97,52 @@ final class InventoryDifferentialTest {
             "code_not_found",
             "code_required",
             "wrong_channel");
+  }
+
+  @Test
+  void matchesModelWithGroups() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      try {
+        runSequence(
+            random,
+            /* withPresales= */ seed % 2 == 0,
+            new RandomGroups(random::nextInt, RequestGenerator.BUYERS));
+      } catch (IOException | RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+    assertThat(successfulOperations)
+        .map(Enum::name)
+        .contains("CREATE_GROUP", "UPDATE_GROUP", "DELETE_GROUP", "GET_GROUP", "LIST_BUYER_ORDERS");
+    assertThat(rejectionReasons).contains("group_exists", "group_not_empty", "group_not_found");
+  }
+
+  @Test
+  void limitsAGroupTo200EventsAndAPageTo100() {
+    Request.Builder group = Request.newBuilder();
+    group.getCreateGroupBuilder().setGroupId("tour").setMaxSeatsPerBuyer(150);
+    comparison.executeRequest(group);
+    List<String> reasons = new ArrayList<>();
+    for (int number = 0; number <= 200; number++) {
+      Request.Builder creation = InventoryRequests.createEvent("e" + number, 1).toBuilder();
+      creation.getCreateEventBuilder().setGroup("tour");
+      reasons.add(comparison.executeRequest(creation).getReason());
+      reasons.add(
+          comparison
+              .executeRequest(InventoryRequests.createOrder("e" + number, "ann", 0).toBuilder())
+              .getReason());
+    }
+    assertThat(reasons).filteredOn("buyer_limit"::equals).hasSize(50);
+    assertThat(reasons).endsWith("capacity_exceeded", "event_not_found");
+    Request.Builder list = Request.newBuilder();
+    list.getListBuyerOrdersBuilder().setBuyer("ann").setLimit(1000);
+    for (int expectedCount : List.of(100, 50)) {
+      var page = comparison.executeRequest(list).getOrderPage();
+      assertThat(page.getOrdersCount()).isEqualTo(expectedCount);
+      list.getListBuyerOrdersBuilder().setPageToken(page.getNextPageToken());
+    }
+    assertThat(list.getListBuyerOrders().getPageToken()).isEmpty();
   }
 
   @Test
@@ -225,6 +274,11 @@ final class InventoryDifferentialTest {
   }
 
   private void runSequence(Random random, boolean withPresales) throws IOException {
+    runSequence(random, withPresales, null);
+  }
+
+  private void runSequence(Random random, boolean withPresales, @Nullable RandomGroups groups)
+      throws IOException {
     InventoryComparison sequence = new InventoryComparison();
     RequestGenerator generator = new RequestGenerator(random);
     RandomPresales presales =
@@ -248,7 +302,18 @@ final class InventoryDifferentialTest {
                 ? presales.varyWrite(request, generator.chooseEventId())
                 : presales.varyRead(request, generator.chooseEventId());
       }
+      if (groups != null && step >= upgradeStep && random.nextInt(8) == 0) {
+        request =
+            (random.nextBoolean() ? groups.drawRead() : groups.drawWrite(generator.chooseEventId()))
+                .toBuilder();
+        if (random.nextInt(20) == 0) {
+          sequence.limitWorkingSet(random.nextDouble());
+        }
+      }
       Response response = sequence.executeRequest(request);
+      if (groups != null) {
+        groups.observeRead(request.build(), response);
+      }
       presales.observeWrite(request.build(), response);
       generator.recordResponse(request, response);
       if (response.getOutcome() == Outcome.OUTCOME_OK) {

@@ -24,7 +24,7 @@ final class RequestGenerator {
   /** The ids differ in case and punctuation, which the order of the event list depends on. */
   static final List<String> EVENT_IDS = List.of("a", "B", "a-1", "a.1", "9" + "_".repeat(127));
 
-  private static final List<String> BUYERS = List.of("ann", "Ann", "ann ", "太郎", "é".repeat(128));
+  static final List<String> BUYERS = List.of("ann", "Ann", "ann ", "太郎", "é".repeat(128));
   private static final List<String> SECTIONS = List.of("floor", "Floor", "席", "s".repeat(64));
   private static final List<String> PAYMENT_REFERENCES = List.of("", "p", "😀".repeat(64));
   private static final List<String> UNKNOWN_IDS =

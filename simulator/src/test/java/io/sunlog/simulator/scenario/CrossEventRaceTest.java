@@ -18,6 +18,7 @@ class CrossEventRaceTest extends GrantScenario {
   private static final List<String> EVENT_IDS =
       IntStream.range(0, 20).mapToObj(number -> "match-" + number).toList();
   private static final int RACE_COUNT = 30;
+  private static final int TOUR_LIMIT = 8;
 
   @Test
   void exactlyOneOfTwoBuyersGetsASeatForTheWholeSeason() {
@@ -54,6 +55,64 @@ class CrossEventRaceTest extends GrantScenario {
           .isEqualTo("s".repeat(RACE_COUNT));
     }
     healAndCheckHistory();
+  }
+
+  @Test
+  void buyerGetsExactlyTheToursLimitByAnyKindOfWrite() {
+    startSeason();
+    Request.Builder group = Request.newBuilder();
+    group.getCreateGroupBuilder().setGroupId("tour").setMaxSeatsPerBuyer(TOUR_LIMIT);
+    awaitOk(submitWrite(TOKYO_1, group.build()));
+    List<Request> writes = new ArrayList<>();
+    for (String eventId : EVENT_IDS) {
+      Request.Builder update = Request.newBuilder();
+      update.getUpdateEventBuilder().setEventId(eventId).setGroup("tour");
+      awaitOk(submitWrite(TOKYO_1, update.build()));
+      Request order = InventoryRequests.createOrder(eventId, "ana", 0);
+      writes.add(
+          switch (writes.size() % 3) {
+            case 0 -> order;
+            case 1 -> InventoryRequests.createTransaction(List.of(order));
+            default -> createTransferToAna(eventId);
+          });
+    }
+
+    List<Response> responses = executeThroughLeaderKill(writes);
+
+    assertThat(responses)
+        .map(Response::getReason)
+        .containsOnly("", "buyer_limit")
+        .filteredOn(String::isEmpty)
+        .hasSize(TOUR_LIMIT);
+    assertThat(
+            cluster
+                .awaitCall(submitWrite(SEOUL, holdSeason(EVENT_IDS, "ben", 1)))
+                .getResponse()
+                .getTransactionResult()
+                .getFailedWrite())
+        .isEqualTo(TOUR_LIMIT);
+    Request.Builder list = Request.newBuilder();
+    list.getListBuyerOrdersBuilder().setBuyer("ana");
+    assertThat(
+            awaitOk(cluster.submitRequest(HOLDER, list.build()))
+                .getResponse()
+                .getOrderPage()
+                .getOrdersList())
+        .hasSize(TOUR_LIMIT);
+    healAndCheckHistory();
+  }
+
+  private Request createTransferToAna(String eventId) {
+    String seller = "seller-of-" + eventId;
+    Call sale = awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder(eventId, seller, 0)));
+    Request.Builder transfer = Request.newBuilder();
+    transfer
+        .getTransferOrderBuilder()
+        .setEventId(eventId)
+        .setBuyer(seller)
+        .setToBuyer("ana")
+        .setOrderId(sale.getResponse().getOrderResult().getOrderId());
+    return transfer.build();
   }
 
   /** Frankfurt holds a grant of one event, and Virginia of another. */

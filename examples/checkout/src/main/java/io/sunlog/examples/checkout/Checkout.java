@@ -90,7 +90,7 @@ record Checkout(
 
   /** An order id is "o" and the log index of its purchase. */
   private static long parseIndex(String orderId) {
-    return Long.parseLong(orderId.substring(1));
+    return Long.parseLong(orderId.substring(1).split("-", 2)[0]);
   }
 
   /** Returns the first result, and each order id that has replaced it since. */

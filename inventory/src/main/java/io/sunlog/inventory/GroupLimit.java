@@ -1,0 +1,31 @@
+package io.sunlog.inventory;
+
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A group's limit on each buyer's seats. It counts in the events themselves, so no change of a
+ * hold, an order or a member has to update anything else.
+ */
+record GroupLimit(EventStore events, List<String> eventIds, int maxSeatsPerBuyer) {
+  boolean isExceeded(String buyer, int addedCount) {
+    if (addedCount <= 0) {
+      return false;
+    }
+    long seatCount = addedCount;
+    for (String eventId : eventIds) {
+      Event event = Objects.requireNonNull(events.findEvent(eventId), eventId);
+      seatCount += countSeats(event.getTable(ReservationKind.HOLD), buyer);
+      seatCount += countSeats(event.getTable(ReservationKind.ORDER), buyer);
+    }
+    return seatCount > maxSeatsPerBuyer;
+  }
+
+  private static int countSeats(ReservationTable table, String buyer) {
+    if (table.isEmpty()) {
+      return 0;
+    }
+    table.prepareSharedReads();
+    return table.countSeatsOfBuyer(buyer);
+  }
+}

@@ -1,0 +1,197 @@
+package io.sunlog.inventory;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the events in which a buyer may have orders. Each new order appends an entry in memory, and
+ * each {@link OrderIndexRun#ENTRY_COUNT} entries become a run on disk. No entry is removed, so a
+ * reader must check the event. See journal/groups-and-buyer-orders.md.
+ *
+ * <p>Only the thread that applies commands appends, and any thread may search.
+ */
+final class OrderIndex {
+  /** A page of events, the event of its token, and one that shows that more follow. */
+  private static final int MAX_FOUND_EVENTS = Limits.MAX_PAGE_EVENTS + 2;
+
+  /** A first search of more entries is left to a loading thread. */
+  private static final int MAX_DIRECT_ENTRIES = 8192;
+
+  private static final int MAX_CACHED_SEARCHES = 1024;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  /** Asks for a buyer's events from {@code fromEventId} on. Its unit name is no event id. */
+  record Search(long buyerHash, String fromEventId) {
+    private static final String UNIT_PREFIX = "?";
+
+    Search(String buyer, String fromEventId) {
+      this(hashBuyer(buyer), fromEventId);
+    }
+
+    /** Returns null if {@code unit} is an event. */
+    static @Nullable Search parseUnit(String unit) {
+      int space = unit.indexOf(' ');
+      return unit.startsWith(UNIT_PREFIX)
+          ? new Search(Long.parseLong(unit, 1, space, 10), unit.substring(space + 1))
+          : null;
+    }
+
+    String formatUnit() {
+      return UNIT_PREFIX + buyerHash + " " + fromEventId;
+    }
+  }
+
+  /** The result of a search of the first {@code entryCount} entries. */
+  private record Progress(long entryCount, List<String> eventIds) {
+    static final Progress NONE = new Progress(0, List.of());
+  }
+
+  /** The entries after the runs. Only the last chunk may have room. */
+  private record Tail(int runCount, List<OrderIndexChunk> chunks) {
+    long getFirstEntry() {
+      return (long) runCount * OrderIndexRun.ENTRY_COUNT;
+    }
+  }
+
+  private final EventStore store;
+  private final SequencedMap<Search, Progress> searches = new LinkedHashMap<>();
+  private volatile Tail tail = new Tail(0, List.of());
+
+  OrderIndex(EventStore store) {
+    this.store = store;
+  }
+
+  void addOrder(String buyer, String eventId) {
+    addEntry(hashBuyer(buyer), eventId);
+  }
+
+  /**
+   * Returns the first events in ascending order, or null if {@link #loadEvents} must come first.
+   */
+  @Nullable List<String> findEvents(Search search) {
+    Progress progress = getProgress(search);
+    Tail present = tail;
+    if (progress.entryCount() < present.getFirstEntry()
+        || (progress.entryCount() == 0
+            && present.chunks().size() * OrderIndexChunk.CAPACITY > MAX_DIRECT_ENTRIES)) {
+      return null;
+    }
+    return searchTail(search, present, progress);
+  }
+
+  /** As {@link #findEvents}, but it blocks to read the runs. */
+  List<String> loadEvents(Search search) throws IOException {
+    Progress progress = getProgress(search);
+    Tail present = tail;
+    NavigableSet<String> found = new TreeSet<>(progress.eventIds());
+    for (long run = progress.entryCount() / OrderIndexRun.ENTRY_COUNT;
+        run < present.runCount();
+        run++) {
+      String runId = OrderIndexRun.formatId((int) run);
+      OrderIndexRun.findEvents(
+          (offset, length) -> store.readRun(runId, offset, length),
+          search.buyerHash(),
+          createCollector(search, found));
+    }
+    long entryCount = Math.max(progress.entryCount(), present.getFirstEntry());
+    return searchTail(search, present, new Progress(entryCount, List.copyOf(found)));
+  }
+
+  int getRunCount() {
+    return tail.runCount();
+  }
+
+  void captureChunks(List<MeasuredPart> parts) {
+    tail.chunks().forEach(chunk -> parts.add(chunk.captureEntries()));
+  }
+
+  /** Precedes {@link #restoreChunk}. */
+  void restoreRunCount(int runCount) {
+    tail = new Tail(runCount, List.of());
+  }
+
+  void restoreChunk(ByteReader body) {
+    List<String> eventIds = body.readList(body::readText);
+    eventIds.forEach(Limits::checkEventId);
+    for (int remaining = body.readLength(); remaining > 0; remaining--) {
+      addEntry(body.readNumber(), eventIds.get(body.readInt()));
+    }
+    body.finishMessage(this);
+  }
+
+  private void addEntry(long buyerHash, String eventId) {
+    List<OrderIndexChunk> chunks = tail.chunks();
+    if (chunks.isEmpty() || chunks.getLast().getCount() == OrderIndexChunk.CAPACITY) {
+      chunks = startChunk();
+    }
+    chunks.getLast().addEntry(buyerHash, eventId);
+  }
+
+  private List<OrderIndexChunk> startChunk() {
+    int runCount = tail.runCount();
+    List<OrderIndexChunk> chunks = new ArrayList<>(tail.chunks());
+    if (chunks.size() * OrderIndexChunk.CAPACITY == OrderIndexRun.ENTRY_COUNT) {
+      store.addRun(new OrderIndexRun(runCount++, tail.chunks()));
+      chunks.clear();
+    }
+    chunks.add(new OrderIndexChunk());
+    tail = new Tail(runCount, Collections.unmodifiableList(chunks));
+    return chunks;
+  }
+
+  private List<String> searchTail(Search search, Tail present, Progress progress) {
+    NavigableSet<String> found = new TreeSet<>(progress.eventIds());
+    Consumer<String> collector = createCollector(search, found);
+    long entryCount = progress.entryCount();
+    for (int index = (int) (entryCount - present.getFirstEntry()) / OrderIndexChunk.CAPACITY;
+        index < present.chunks().size();
+        index++) {
+      OrderIndexChunk chunk = present.chunks().get(index);
+      int count = chunk.getCount();
+      chunk.findEvents(search.buyerHash(), count, collector);
+      entryCount = present.getFirstEntry() + (long) index * OrderIndexChunk.CAPACITY + count;
+    }
+    List<String> eventIds = List.copyOf(found);
+    putProgress(search, new Progress(entryCount, eventIds));
+    return eventIds;
+  }
+
+  private static Consumer<String> createCollector(Search search, NavigableSet<String> found) {
+    return eventId -> {
+      if (eventId.compareTo(search.fromEventId()) >= 0
+          && found.add(eventId)
+          && found.size() > MAX_FOUND_EVENTS) {
+        found.pollLast();
+      }
+    };
+  }
+
+  private synchronized Progress getProgress(Search search) {
+    return searches.getOrDefault(search, Progress.NONE);
+  }
+
+  private synchronized void putProgress(Search search, Progress progress) {
+    searches.putLast(search, progress);
+    if (searches.size() > MAX_CACHED_SEARCHES) {
+      searches.pollFirstEntry();
+    }
+  }
+
+  /** Snapshots store the hashes, so it must never change. */
+  private static long hashBuyer(String buyer) {
+    long hash = buyer.length();
+    for (int index = 0; index < buyer.length(); index++) {
+      hash = (hash ^ buyer.charAt(index)) * HASH_MULTIPLIER;
+    }
+    return ((hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER)
+        >>> (Long.SIZE - OrderIndexRun.HASH_BITS);
+  }
+}
