@@ -32,6 +32,7 @@ POLL_INTERVAL_S = 0.05
 GROUP_SEATS = 120_000
 GROUP_EVENTS = 31
 OLD_THREAD_COUNT = 16
+STALE_READ = "max_staleness_ms=60000"
 HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -111,7 +112,7 @@ def pick_event(generator, options):
 
 
 def send_old_requests(replica, options, interval_s, write_share, is_done):
-    """Reads an order of, or sells a seat of, a random old event. Returns the reads' seconds."""
+    """Lists an order of, or sells a seat of, a random old event."""
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(replica["http"]).netloc, timeout=30)
 
     def send_request(method, path, body=None):
@@ -120,36 +121,47 @@ def send_old_requests(replica, options, interval_s, write_share, is_done):
 
     generator = random.Random()
     client_id = send_request("POST", "/v1/clients")["client_id"]
-    durations = []
     sequence = 0
     due_time = time.monotonic()
-    while not is_done(len(durations)):
+    while not is_done():
         due_time += interval_s * generator.expovariate(1)
         time.sleep(max(0, due_time - time.monotonic()))
         path = f"/v1/events/{pick_event(generator, options)}/orders"
-        start_time = time.monotonic()
         if generator.random() < write_share:
             sequence += 1
             answer = send_request("POST", path, {"client_id": client_id, "sequence": sequence, "buyer": "late", "count": 1})
         else:
             answer = send_request("GET", path + "?limit=1")
-            durations.append(time.monotonic() - start_time)
         if answer["outcome"] != "ok":
             print(f"{path}: {answer}", file=sys.stderr)
-    return durations
+
+
+def find_old_order(replica, generator, options):
+    """Returns the path of a random order. Only `replica` loads its event."""
+    event = f"/v1/events/{pick_event(generator, options)}"
+    seat_count = fetch_json(replica, f"{event}?sections=false&{STALE_READ}")["sold"]
+    seat = fetch_json(replica, f"{event}/seats/{generator.randrange(seat_count)}?{STALE_READ}")
+    return f"{event}/orders/{seat['order_id']}" if seat["state"] == "sold" else find_old_order(replica, generator, options)
 
 
 def measure_old_reads(cluster, options):
     leader = cluster.find_leader()
-    cluster.drop_page_cache()
-    durations = sorted(send_old_requests(leader, options, 0.002, 0, lambda count: count >= options.old_reads))
+    follower = next(replica for replica in cluster.read_replicas().values() if replica["id"] != leader["id"])
+    generator = random.Random()
+    durations = []
+    for path in [find_old_order(follower, generator, options) for _ in range(options.old_reads)]:
+        cluster.drop_page_cache()
+        start_time = time.monotonic()
+        fetch_json(leader, path)
+        durations.append(time.monotonic() - start_time)
+    durations.sort()
     median, p99 = (1000 * durations[int(share * len(durations))] for share in (0.5, 0.99))
     print(f"old order at the leader: p50 {median:.1f} ms, p99 {p99:.1f} ms", flush=True)
 
 
 def run_bench(cluster, options):
     done = threading.Event()
-    arguments = (cluster.find_leader(), options, OLD_THREAD_COUNT / max(1, options.old_rate), 0.2, lambda _: done.is_set())
+    arguments = (cluster.find_leader(), options, OLD_THREAD_COUNT / max(1, options.old_rate), 0.2, done.is_set)
     threads = [threading.Thread(target=send_old_requests, args=arguments) for _ in range(OLD_THREAD_COUNT if options.old_rate else 0)]
     cluster.drop_page_cache()
     start_seconds = cluster.read_cpu_seconds()

@@ -64,6 +64,10 @@ final class EventModel {
         + 16L * expiredHolds.size();
   }
 
+  long getDiskBytes() {
+    return getModelledBytes() - 8L * seats.getUsedBlockSeatCount() - 28L * orders.size();
+  }
+
   void extendLayout(SeatLayout extended) {
     seats = seats.copyToLayout(extended);
     layoutBytes = computeLayoutBytes(extended);

@@ -33,7 +33,7 @@ final class GroupModel {
   }
 
   ModelledSize getSize() {
-    return new ModelledSize(0, 128 + id.length());
+    return new ModelledSize(0, 0, 128 + id.length());
   }
 
   boolean exceedsLimit(String buyer, int addedSeatCount) {

@@ -96,7 +96,7 @@ public final class InventoryModel {
 
   /** Returns the size that the memory budget limits. */
   public long getModelledBytes() {
-    return size.totalBytes();
+    return diskBudgetBytes == 0 ? size.totalBytes() : size.diskBytes();
   }
 
   ModelledSize getSize() {

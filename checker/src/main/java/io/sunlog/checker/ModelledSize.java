@@ -5,13 +5,14 @@ package io.sunlog.checker;
  *
  * @param indexBytes the size of the catalog, the schedules and the streams
  */
-record ModelledSize(long totalBytes, long indexBytes) {
-  static final ModelledSize ZERO = new ModelledSize(0, 0);
+record ModelledSize(long totalBytes, long diskBytes, long indexBytes) {
+  static final ModelledSize ZERO = new ModelledSize(0, 0, 0);
 
   static ModelledSize measureEvent(EventModel event) {
     int scheduleBytes = event.opensAt.isEmpty() && event.closesAt.isEmpty() ? 0 : 320;
     return new ModelledSize(
         event.getModelledBytes(),
+        event.getDiskBytes(),
         32
             + event.id.length()
             + 96L * event.holds.size()
@@ -20,11 +21,11 @@ record ModelledSize(long totalBytes, long indexBytes) {
   }
 
   ModelledSize addSize(ModelledSize other) {
-    return new ModelledSize(totalBytes + other.totalBytes, indexBytes + other.indexBytes);
+    return new ModelledSize(totalBytes + other.totalBytes, diskBytes + other.diskBytes, indexBytes + other.indexBytes);
   }
 
   ModelledSize subtractSize(ModelledSize other) {
-    return new ModelledSize(totalBytes - other.totalBytes, indexBytes - other.indexBytes);
+    return new ModelledSize(totalBytes - other.totalBytes, diskBytes - other.diskBytes, indexBytes - other.indexBytes);
   }
 
   /** Returns whether an event of {@code eventBytes} must not grow. */
@@ -32,6 +33,6 @@ record ModelledSize(long totalBytes, long indexBytes) {
     if (diskBudgetBytes == 0) {
       return totalBytes >= memoryBudgetBytes;
     }
-    return totalBytes >= diskBudgetBytes || indexBytes + eventBytes >= memoryBudgetBytes;
+    return diskBytes >= diskBudgetBytes || indexBytes + eventBytes >= memoryBudgetBytes;
   }
 }

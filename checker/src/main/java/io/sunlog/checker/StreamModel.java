@@ -19,7 +19,7 @@ final class StreamModel {
 
   ModelledSize measureStream(String stream) {
     long sizeBytes = lastIndexes.containsKey(stream) ? 200 + stream.length() : 0;
-    return new ModelledSize(sizeBytes, sizeBytes);
+    return new ModelledSize(sizeBytes, sizeBytes, sizeBytes);
   }
 
   Response appendRecord(long index, AppendRecordRequest append, boolean isBudgetReached) {

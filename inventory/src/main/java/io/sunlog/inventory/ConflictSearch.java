@@ -94,15 +94,13 @@ final class ConflictSearch {
     lists = writes.getLists();
   }
 
-  /** Every pending write will get an index above {@code appliedIndex}. */
-  long findLastConflict(EventQuery query, @Nullable Event event, long appliedIndex) {
-    if (event == null) {
-      searchList(writes.getSettingWrites(), command -> command instanceof CreateEvent);
-    } else {
+  /** Every pending write will get an index above the applied one of {@code inventory}. */
+  long findLastConflict(EventQuery query, Inventory inventory) {
+    // A read of one reservation may have been answered without its event, which must not load here.
+    Event event = query instanceof GetReservation ? null : inventory.findEvent(query.eventId());
+    if (event != null) {
       searchList(writes.getSettingWrites(), command -> command instanceof DeleteEvent);
-      if (!(query instanceof GetReservation
-          || query instanceof ListReservations
-          || query instanceof GetSeatMap)) {
+      if (!(query instanceof ListReservations || query instanceof GetSeatMap)) {
         // The tests of seats and counts assume that no seat changes its channel.
         searchList(writes.getSettingWrites(), command -> command instanceof Command.SetChannel);
       }
@@ -115,10 +113,15 @@ final class ConflictSearch {
             searchAll(
                 command ->
                     command instanceof Command.SetAccessCodes || changesSummary(event, command));
-        case GetReservation get -> searchReservation(get, appliedIndex);
+        case GetReservation _ -> throw new IllegalStateException(query + " needs no event");
         case ListReservations list -> searchAll(command -> canChangeList(event, list, command));
         case GetSeatMap _ -> searchList(writes.getSectionWrites(), _ -> true);
       }
+    } else if (query instanceof GetReservation get && inventory.hasEvent(get.eventId())) {
+      searchList(writes.getSettingWrites(), command -> command instanceof DeleteEvent);
+      searchReservation(get, inventory.getAppliedIndex());
+    } else {
+      searchList(writes.getSettingWrites(), command -> command instanceof CreateEvent);
     }
     if (remainingLinks < 0) {
       long lastNumber = lists.getWriteNumber(writes.getAllWrites());

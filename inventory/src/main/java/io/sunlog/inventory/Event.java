@@ -221,6 +221,11 @@ final class Event {
         + (long) MemoryModel.EXPIRED_HOLD_BYTES * expiredHolds.getCount();
   }
 
+  /** Returns the part of the modelled size that a load derives, and that takes no disk space. */
+  long getDerivedBytes() {
+    return seats.getOwnerBytes() + (long) MemoryModel.DERIVED_ORDER_BYTES * orders.getCount();
+  }
+
   /** Supersedes a pending opening, but not a pending closing. */
   Result setOnSale(boolean newOnSale) {
     if (cancelled && newOnSale) {

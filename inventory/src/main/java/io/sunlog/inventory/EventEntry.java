@@ -12,7 +12,7 @@ import java.util.List;
  */
 record EventEntry(Summary summary, long length, long checksum) {
   /** The fields that derive from the event's state. */
-  record Summary(EventListing listing, int holdCount, long modelledBytes, SaleTimes times) {
+  record Summary(EventListing listing, int holdCount, long modelledBytes, long derivedBytes, SaleTimes times) {
     Summary(Event event) {
       this(
           new EventListing(
@@ -22,6 +22,7 @@ record EventEntry(Summary summary, long length, long checksum) {
               event.getSeats().getSeatCount()),
           event.getHoldCount(),
           event.getModelledBytes(),
+          event.getDerivedBytes(),
           event.getTimes());
     }
   }
@@ -49,7 +50,7 @@ record EventEntry(Summary summary, long length, long checksum) {
         .writeBoolean(listing.cancelled())
         .writeNumber(listing.seatCount())
         .writeNumber(summary.holdCount())
-        .writeNumber(summary.modelledBytes());
+        .writeNumber(summary.modelledBytes()).writeNumber(summary.derivedBytes());
     summary.times().writeTo(writer).writeNumber(length).writeNumber(checksum);
   }
 
@@ -58,7 +59,7 @@ record EventEntry(Summary summary, long length, long checksum) {
         new EventListing(
             reader.readText(), reader.readBoolean(), reader.readBoolean(), reader.readInt());
     return new EventEntry(
-        new Summary(listing, reader.readInt(), reader.readNumber(), SaleTimes.readFrom(reader)),
+        new Summary(listing, reader.readInt(), reader.readNumber(), reader.readNumber(), SaleTimes.readFrom(reader)),
         reader.readNumber(),
         reader.readNumber());
   }

@@ -8,9 +8,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** The inventory's pager. A unit is an event, named by its id, or a search of the order index. */
-record EventPager(EventStore store, Inventory inventory) implements Pager {
+/**
+ * The inventory's pager. A unit is an event, named by its id, a search of the order index, or an answer of {@link
+ * ColdReservations}.
+ */
+record EventPager(EventStore store, ColdReservations reservations, Inventory inventory) implements Pager {
   @Override
   public void setResidentLimit(long limitBytes) {
     store.setResidentLimit(limitBytes);
@@ -49,9 +53,24 @@ record EventPager(EventStore store, Inventory inventory) implements Pager {
   @Override
   public List<String> findQueryLoads(byte[] query) {
     Query.ListBuyerOrders list = QueryCodec.decodeIfBuyerOrders(query);
-    return list == null
-        ? selectLoads(List.of(CommandCodec.readEventId(query)))
-        : new BuyerOrders(store, list).findLoads();
+    if (list != null) {
+      return new BuyerOrders(store, list).findLoads();
+    }
+    List<String> eventIds = selectLoads(List.of(CommandCodec.readEventId(query)));
+    if (eventIds.isEmpty() || !(decodeIfValid(query) instanceof Query.GetReservation get)) {
+      return eventIds;
+    }
+    return reservations.findAnswer(get) == null
+        ? List.of(ColdReservations.formatUnit(get))
+        : List.of();
+  }
+
+  private static @Nullable Query decodeIfValid(byte[] query) {
+    try {
+      return QueryCodec.decodeQuery(query);
+    } catch (IllegalArgumentException malformed) {
+      return null;
+    }
   }
 
   private List<String> selectLoads(List<String> eventIds) {
@@ -61,7 +80,16 @@ record EventPager(EventStore store, Inventory inventory) implements Pager {
   @Override
   public void loadUnit(String unit) throws IOException {
     OrderIndex.Search search = OrderIndex.Search.parseUnit(unit);
-    var _ = search == null ? store.loadEvent(unit) : store.getOrderIndex().loadEvents(search);
+    if (search != null) {
+      var _ = store.getOrderIndex().loadEvents(search);
+      return;
+    }
+    Query.GetReservation query = ColdReservations.parseUnit(unit);
+    if (query == null) {
+      var _ = store.loadEvent(unit);
+    } else {
+      reservations.loadAnswer(query);
+    }
   }
 
   @Override

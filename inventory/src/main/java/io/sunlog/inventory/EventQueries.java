@@ -103,7 +103,7 @@ final class EventQueries {
         to < sections.size() ? to : 0);
   }
 
-  private static Result getReservation(ReservationTable table, GetReservation query) {
+  static Result getReservation(ReservationTable table, GetReservation query) {
     Reservation reservation = table.findReservation(query.id());
     if (reservation == null) {
       return new Rejected(

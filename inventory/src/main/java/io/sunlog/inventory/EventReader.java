@@ -123,6 +123,28 @@ final class EventReader {
     holds.forEachReservation(action);
   }
 
+  /** Returns a table with the next event's page that would have {@code id}, and reads no further. */
+  ReservationTable readPageFor(ReservationKind kind, long id) throws IOException {
+    SnapshotPart pageKind =
+        kind == ReservationKind.HOLD ? SnapshotPart.HOLD_PAGE : SnapshotPart.ORDER_PAGE;
+    while (peekKind() != SnapshotPart.END
+        && PART_ORDER.indexOf(peekKind()) <= PART_ORDER.indexOf(pageKind)) {
+      SnapshotPart part = startPart();
+      if (part == pageKind) {
+        ReservationTable page = new ReservationTable(kind);
+        page.restorePage(input);
+        if (ReservationId.compareIds(page.getLastId(), id) >= 0) {
+          return page;
+        }
+      } else if (part == SnapshotPart.HOLD_PAGE) {
+        var _ = RecordPage.readPage(part, input);
+      } else {
+        SnapshotPart.readBody(input);
+      }
+    }
+    return new ReservationTable(kind);
+  }
+
   private SnapshotPart startPart() throws IOException {
     crc.reset();
     partLength = 0;

@@ -317,6 +317,27 @@ final class EventStore {
     }
   }
 
+  /** Loads nothing. */
+  boolean hasEvent(String eventId) {
+    if (residentEvents.findEvent(eventId) != null) {
+      return true;
+    }
+    synchronized (this) {
+      return residentEvents.findEvent(eventId) != null || needsLoad(eventId);
+    }
+  }
+
+  /** Returns the bytes of an event that is not resident and equals its stored version, or null. */
+  Catalog.@Nullable Location findUnchangedEvent(String eventId) {
+    if (residentEvents.findEvent(eventId) != null) {
+      return null;
+    }
+    synchronized (this) {
+      Source source = findSource(eventId);
+      return source == null ? null : source.location();
+    }
+  }
+
   boolean needsSnapshot() {
     return snapshotNeeded;
   }

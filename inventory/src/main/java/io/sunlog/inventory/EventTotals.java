@@ -11,6 +11,7 @@ final class EventTotals {
   private int eventCount;
   private long seatCount;
   private long modelledBytes;
+  private long derivedBytes;
   private long indexBytes;
 
   /** {@code sign} is 1 to add the event, and -1 to remove it. */
@@ -22,7 +23,7 @@ final class EventTotals {
         sign > 0 ? event.times() : SaleTimes.NONE);
     seatCount += (long) sign * event.listing().seatCount();
     indexBytes += (long) sign * (MemoryModel.CATALOG_BYTES + event.listing().eventId().length());
-    addChange(sign * event.modelledBytes(), sign * event.holdCount());
+    addChange(sign * event.modelledBytes(), sign * event.derivedBytes(), sign * event.holdCount());
   }
 
   void replaceTimes(String eventId, SaleTimes previous, SaleTimes next) {
@@ -30,7 +31,8 @@ final class EventTotals {
     groups.moveMember(eventId, previous.group(), next.group());
   }
 
-  void addChange(long addedBytes, int addedHoldCount) {
+  void addChange(long addedBytes, long addedDerivedBytes, int addedHoldCount) {
+    derivedBytes += addedDerivedBytes;
     modelledBytes += addedBytes;
     indexBytes += (long) MemoryModel.SCHEDULED_HOLD_BYTES * addedHoldCount;
   }
@@ -66,6 +68,11 @@ final class EventTotals {
   /** Returns the part of the modelled size that can be evicted. */
   long getEventBytes() {
     return modelledBytes;
+  }
+
+  /** Returns the modelled size on disk. */
+  long getDiskBytes() {
+    return getModelledBytes() - derivedBytes;
   }
 
   /**

@@ -50,6 +50,7 @@ public final class Inventory implements StateMachine {
   private static final int VERSION = 3;
 
   private final EventStore events;
+  private final ColdReservations coldReservations;
   private final EventTotals totals;
 
   /** Conflict tests read it during another event's command. */
@@ -67,6 +68,7 @@ public final class Inventory implements StateMachine {
 
   Inventory(EventStore events, long appliedIndex) {
     this.events = events;
+    coldReservations = new ColdReservations(events);
     this.appliedIndex = appliedIndex;
     totals = events.getTotals();
   }
@@ -174,12 +176,12 @@ public final class Inventory implements StateMachine {
 
   @Override
   public Optional<Pager> getPager() {
-    return Optional.of(new EventPager(events, this));
+    return Optional.of(new EventPager(events, coldReservations, this));
   }
 
   @Override
   public long getModelledBytes() {
-    return totals.getModelledBytes();
+    return diskBudgetBytes == 0 ? totals.getModelledBytes() : totals.getDiskBytes();
   }
 
   @Override
@@ -189,6 +191,11 @@ public final class Inventory implements StateMachine {
       decoded = QueryCodec.decodeQuery(query);
     } catch (IllegalArgumentException malformed) {
       return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
+    }
+    byte[] coldAnswer =
+        decoded instanceof Query.GetReservation get ? coldReservations.findAnswer(get) : null;
+    if (coldAnswer != null) {
+      return coldAnswer;
     }
     return ResultCodec.encodeResult(
         switch (decoded) {
@@ -295,6 +302,10 @@ public final class Inventory implements StateMachine {
     return events.findEvent(eventId);
   }
 
+  boolean hasEvent(String eventId) {
+    return events.hasEvent(eventId);
+  }
+
   long getAppliedIndex() {
     return appliedIndex;
   }
@@ -383,12 +394,13 @@ public final class Inventory implements StateMachine {
     }
     events.markChanged(event);
     long previousBytes = event.getModelledBytes();
+    long previousDerivedBytes = event.getDerivedBytes();
     int previousHoldCount = event.getHoldCount();
     SaleTimes previousTimes = event.getTimes();
     Result result = changeGroupedEvent(index, timeMillis, event, command);
     totals.replaceTimes(event.getId(), previousTimes, event.getTimes());
     totals.addChange(
-        event.getModelledBytes() - previousBytes, event.getHoldCount() - previousHoldCount);
+        event.getModelledBytes() - previousBytes, event.getDerivedBytes() - previousDerivedBytes, event.getHoldCount() - previousHoldCount);
     return result;
   }
 
@@ -425,7 +437,7 @@ public final class Inventory implements StateMachine {
   private boolean isBelowBudget(long eventBytes) {
     return diskBudgetBytes == 0
         ? totals.getModelledBytes() < memoryBudgetBytes
-        : totals.getModelledBytes() < diskBudgetBytes
+        : totals.getDiskBytes() < diskBudgetBytes
             && totals.getIndexBytes() + eventBytes < memoryBudgetBytes;
   }
 

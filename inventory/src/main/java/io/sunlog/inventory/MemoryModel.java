@@ -9,6 +9,9 @@ final class MemoryModel {
   /** For each seat of a block that has a held or sold seat. */
   static final int SEAT_OWNER_BYTES = 8;
 
+  /** The part of an order's size that is not stored: its slots in a page and in the buyer index. */
+  static final int DERIVED_ORDER_BYTES = 28;
+
   /** For each remembered expiry, in an array that grows by doubling. */
   static final int EXPIRED_HOLD_BYTES = 16;
 

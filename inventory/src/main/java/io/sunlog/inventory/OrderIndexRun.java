@@ -122,7 +122,7 @@ final class OrderIndexRun implements Snapshot {
 
   EventEntry.Summary createSummary() {
     return new EventEntry.Summary(
-        new Result.EventListing(getId(), false, false, 0), 0, 0, SaleTimes.NONE);
+        new Result.EventListing(getId(), false, false, 0), 0, 0, 0, SaleTimes.NONE);
   }
 
   EventEntry computeEntry() {

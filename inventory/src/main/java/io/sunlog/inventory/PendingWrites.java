@@ -117,8 +117,7 @@ final class PendingWrites implements PendingCommands {
     return eventWrites == null
         ? NO_CONFLICT
         : new ConflictSearch(this, eventWrites, findLastNumberThrough(throughId))
-            .findLastConflict(
-                eventQuery, inventory.findEvent(eventId), inventory.getAppliedIndex());
+            .findLastConflict(eventQuery, inventory);
   }
 
   long getId(long number) {

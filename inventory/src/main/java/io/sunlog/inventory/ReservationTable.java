@@ -185,6 +185,10 @@ final class ReservationTable {
     return records.seekRecord(id, reader) ? Reservation.readBodyFrom(kind, id, reader) : null;
   }
 
+  long getLastId() {
+    return records.getLastId();
+  }
+
   boolean containsId(long id) {
     return records.seekRecord(id, new ByteReader());
   }

@@ -110,9 +110,13 @@ final class SeatMap extends SeatSearch {
 
   /** Returns the modelled size beyond that of an event whose seats are all free. */
   long getModelledBytes() {
-    return (long) MemoryModel.SEAT_OWNER_BYTES * ownerSlotCount
+    return getOwnerBytes()
         + (blocked == null ? 0 : getSeatCount() / Byte.SIZE)
         + (channels == null ? 0 : channels.getModelledBytes(layout));
+  }
+
+  long getOwnerBytes() {
+    return (long) MemoryModel.SEAT_OWNER_BYTES * ownerSlotCount;
   }
 
   long getBlockedBits(int word) {

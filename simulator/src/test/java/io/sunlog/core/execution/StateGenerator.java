@@ -65,6 +65,7 @@ public final class StateGenerator {
     this.term = term;
     this.referenceLength = referenceLength;
     inventory.enableVersion(inventory.getVersion());
+    inventory.setDiskBudget(Long.MAX_VALUE);
     inventory.getPager().orElseThrow().setResidentLimit(1);
   }
 

@@ -23,6 +23,7 @@ import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StoredBytes;
@@ -243,6 +244,100 @@ class PagedInventoryTest implements SnapshotReader {
     long eventBytes = (saved.snapshot().sizeBytes() - computeIndexBytes(500)) / EVENT_COUNT;
     assertThat(saved.changedBytes()).isBetween(eventBytes / 5, eventBytes / 2);
     assertSameState();
+  }
+
+  @Test
+  void readByIdLoadsNoEventAndNeverReturnsAnOldVersion() throws IOException {
+    startReplica(disk);
+    fillEvents(500);
+    applyCommand(
+        new Command.CreateHold("e0", "ann", new SeatSelection.BestAvailable(1, "", true), 1));
+    long holdId = log.size();
+    saveSnapshot();
+    restartReplica();
+    long residentBytes = pager.getResidentBytes();
+
+    // The first order of e0 follows its creation.
+    assertThat(readById("e0", ReservationKind.ORDER, 2)).isInstanceOf(Result.FoundReservation.class);
+    assertThat(readById("e0", ReservationKind.HOLD, holdId))
+        .isInstanceOf(Result.FoundReservation.class);
+    for (ReservationKind kind : ReservationKind.values()) {
+      var _ = readById("e0", kind, holdId + 1);
+      // Each event has 501 consecutive indexes.
+      for (long id = 502; id < holdId; id += 257) {
+        var _ = readById("e" + (id - 1) / 501, kind, id);
+      }
+    }
+    PendingCommands pending = inventory.createPendingCommands();
+    byte[] refund = CommandCodec.encodeCommand(new Command.RefundOrder("e0", "buyer-0", 2));
+    pending.addCommand(1, refund);
+    byte[] query = QueryCodec.encodeQuery(new Query.GetReservation("e0", ReservationKind.ORDER, 2));
+    assertThat(pending.findConflict(query, 1)).isOne();
+    assertThat(pager.getResidentBytes()).isEqualTo(residentBytes);
+
+    pager.setResidentLimit(0);
+    applyCommand(refund);
+    for (int round = 0; round < 2; round++) {
+      assertThat(readById("e0", ReservationKind.ORDER, 2))
+          .isEqualTo(new Result.Rejected(Rejection.ORDER_NOT_FOUND));
+      pager.evictUnits();
+      applyCommand(new Command.AppendRecord(new byte[1]));
+      saveSnapshot();
+    }
+  }
+
+  @Test
+  void diskBudgetModelsLessThanTwiceTheStoredBytes() throws IOException {
+    startReplica(disk);
+    fillEvents(1000);
+    long storedBytes = saveSnapshot().sizeBytes();
+    restartReplica();
+    assertThat(inventory.getModelledBytes()).isGreaterThan(3 * storedBytes);
+
+    inventory.setDiskBudget(1L << 40);
+
+    assertThat(inventory.getModelledBytes()).isBetween(storedBytes, 2 * storedBytes);
+  }
+
+  @Test
+  void manyReadsByIdLoadTheirEvent() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    restartReplica();
+
+    for (long id = 2; id < 12; id++) {
+      assertThat(readById("e0", ReservationKind.ORDER, id))
+          .isInstanceOf(Result.FoundReservation.class);
+    }
+
+    assertThat(pager.findQueryLoads(encodeEventQuery("e0"))).isEmpty();
+  }
+
+  @Test
+  void readByIdReportsDamageOfItsEvent() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    restartReplica();
+    disk.setUnreadableRange(FIRST_DATA_FILE, 0, disk.getFileSize(FIRST_DATA_FILE));
+
+    assertThatThrownBy(() -> readById("e0", ReservationKind.ORDER, 2))
+        .isInstanceOf(IOException.class);
+
+    assertThat(pager.listDamagedUnits()).extracting(StoredUnit::name).contains("e0");
+  }
+
+  /** Loads and executes the query as a replica does, and compares its result with the reference. */
+  private Result readById(String eventId, ReservationKind kind, long id) throws IOException {
+    byte[] query = QueryCodec.encodeQuery(new Query.GetReservation(eventId, kind, id));
+    for (String unit : pager.findQueryLoads(query)) {
+      pager.loadUnit(unit);
+    }
+    assertThat(pager.findQueryLoads(query)).isEmpty();
+    byte[] result = inventory.executeQuery(query);
+    assertThat(result).isEqualTo(reference.executeQuery(query));
+    return ResultCodec.decodeResult(result);
   }
 
   @Test

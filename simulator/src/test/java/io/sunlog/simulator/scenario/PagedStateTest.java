@@ -213,7 +213,8 @@ class PagedStateTest extends Scenario {
         .isEmpty()) {
       orderCount++;
     }
-    assertThat(getUsedBytes()).isBetween(19_000L, 21_000L);
+    assertThat(getResidentBytes(TOKYO_1)).isBetween(19_000L, 21_000L);
+    assertThat(getUsedBytes()).isLessThan(getResidentBytes(TOKYO_1) - 28L * orderCount);
     assertThat(submitForReason(InventoryRequests.createOrder(EVENT_ID, "ann", 999)))
         .isEqualTo(REASON);
     int eventCount = 0;
