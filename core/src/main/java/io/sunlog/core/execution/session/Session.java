@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   /** The memory of a result besides its bytes. It is part of the replicated eviction rule. */
-  private static final int RESULT_OVERHEAD_BYTES = 64;
+  static final int RESULT_OVERHEAD_BYTES = 64;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -28,7 +28,7 @@ final class Session {
   private static final int SEQUENCE = 0;
   private static final int COMMAND_HASH = 8;
   private static final int INDEX = 16;
-  private static final int LENGTH = 24;
+  static final int LENGTH = 24;
   private static final int HEADER_BYTES = 28;
 
   /** Two or three usual records. */
@@ -182,9 +182,9 @@ final class Session {
     output.write(records, startOffset, getUsedBytes());
   }
 
-  /** Reads a session of a table that has not been captured. */
+  /** Reads a session, which counts as captured. */
   static Session readFrom(DataInputStream input) throws IOException {
-    Session session = new Session(new ClientId(input.readLong(), input.readLong()), 0);
+    Session session = new Session(new ClientId(input.readLong(), input.readLong()), -1);
     session.lastUsedIndex = input.readLong();
     session.firstKeptSequence = input.readLong();
     int count = input.readInt();

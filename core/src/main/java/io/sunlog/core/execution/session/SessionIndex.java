@@ -52,10 +52,15 @@ final class SessionIndex {
       slot = getLink(slot, NEXT_IN_BUCKET);
     }
     if (slot != NO_SLOT) {
-      removeFromOrder(slot);
-      appendToOrder(slot);
+      useSlot(slot);
     }
     return slot;
+  }
+
+  /** Makes {@code slot} the newest. */
+  void useSlot(int slot) {
+    removeFromOrder(slot);
+    appendToOrder(slot);
   }
 
   /** Returns the slot that {@link #useId} examines first, or {@link #NO_SLOT}. */

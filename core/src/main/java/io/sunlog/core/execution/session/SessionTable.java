@@ -8,10 +8,12 @@ import io.sunlog.core.model.support.Limits;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ public final class SessionTable {
 
   /** Marks the ids that occupy free slots during a restore. No client has a negative one. */
   private static final long PLACEHOLDER_ISSUE_INDEX = -1;
+
+  private static final int RADIX_BITS = 13;
+  private static final int RADIX = 1 << RADIX_BITS;
 
   /** Above this part of the byte limit, a session's write drops its own old results. */
   private static final int SOFT_LIMIT_DIVISOR = 4;
@@ -195,32 +200,55 @@ public final class SessionTable {
     return Snapshot.concatenateParts(() -> parts);
   }
 
-  /** Each session keeps its slot, so that the next snapshot can share the unchanged pages. */
+  /** Each session keeps its slot, so that the next snapshot can share the unchanged pages. A page is decoded at its first use. */
   public static SessionTable restoreSnapshot(DataInputStream input, Limits limits)
       throws IOException {
     SessionTable table = new SessionTable(limits);
     table.highestEvictedIssueIndex = input.readLong();
+    int slotCount = input.readInt();
+    SessionScanner scanner = new SessionScanner(input);
+    LongStream.Builder lastUsedIndexes = LongStream.builder();
     int freeSlotCount = 0;
-    for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      Session session = SessionSlots.readSlot(input);
-      freeSlotCount += session == null ? 1 : 0;
+    for (int slot = 0; slot < slotCount; slot++) {
+      ClientId id = scanner.scanSlot();
+      freeSlotCount += id == null ? 1 : 0;
       // Equal placeholders would share one hash chain, which each removal traverses.
-      table.addSession(
-          session == null
-              ? new Session(new ClientId(PLACEHOLDER_ISSUE_INDEX, remaining), 0)
-              : session);
+      table.slotsById.addId(id == null ? new ClientId(PLACEHOLDER_ISSUE_INDEX, slot) : id);
+      lastUsedIndexes.add(id == null ? 0 : Math.max(1, scanner.getLastUsedIndex()));
+      if ((slot + 1) % SessionSlots.PAGE_SLOTS == 0 || slot + 1 == slotCount) {
+        table.slots.addEncodedPage(scanner.takeBytes(), slot % SessionSlots.PAGE_SLOTS + 1);
+      }
     }
-    table
-        .slots
-        .streamSessions()
-        .filter(session -> session.getLastUsedIndex() > 0)
-        .sorted(Comparator.comparingLong(Session::getLastUsedIndex))
-        .forEachOrdered(session -> table.slotsById.useId(session.getClientId()));
-    // The placeholders were not used, so they are the oldest.
+    table.resultBytes = scanner.getResultBytes();
+    for (int slot : sortSlots(lastUsedIndexes.build().toArray())) {
+      table.slotsById.useSlot(slot);
+    }
+    // The placeholders are the oldest.
     for (; freeSlotCount > 0; freeSlotCount--) {
-      table.slots.setSession(table.slotsById.removeOldest(), null);
+      table.slotsById.removeOldest();
     }
     return table;
+  }
+
+  /** Returns the slots in ascending order of their non-negative {@code keys}, by a radix sort. */
+  private static int[] sortSlots(long[] keys) {
+    int[] slots = IntStream.range(0, keys.length).toArray();
+    long maxKey = Arrays.stream(keys).max().orElse(0);
+    for (int shift = 0; shift < Long.SIZE && maxKey >>> shift != 0; shift += RADIX_BITS) {
+      int[] starts = new int[RADIX + 1];
+      for (long key : keys) {
+        starts[(int) ((key >>> shift) % RADIX) + 1]++;
+      }
+      for (int digit = 0; digit < RADIX; digit++) {
+        starts[digit + 1] += starts[digit];
+      }
+      int[] sorted = new int[keys.length];
+      for (int slot : slots) {
+        sorted[starts[(int) ((keys[slot] >>> shift) % RADIX)]++] = slot;
+      }
+      slots = sorted;
+    }
+    return slots;
   }
 
   /** Returns null if the sequence is new, and so may be executed. */

@@ -266,6 +266,22 @@ class SessionTableTest {
   }
 
   @Test
+  void restoreOrdersEvictionsByAllBitsOfTheIndex() throws IOException {
+    applyCommand(FIRST, 1);
+    lastIndex = (1L << 40) - 2;
+    applyCommand(SECOND, 1);
+    applyCommand(FIRST, 1);
+
+    table =
+        SessionTable.restoreSnapshot(
+            new DataInputStream(new ByteArrayInputStream(writeSnapshot(table))), LIMITS);
+    applyCommand(THIRD, 1);
+
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    assertThat(applyCommand(SECOND, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  @Test
   void aRestoredTableWithEvictionsBehavesAsTheOriginalAndSharesUnchangedPages() throws IOException {
     Limits limits =
         new Limits.Builder()
