@@ -21,11 +21,13 @@ record ModelledSize(long totalBytes, long diskBytes, long indexBytes) {
   }
 
   ModelledSize addSize(ModelledSize other) {
-    return new ModelledSize(totalBytes + other.totalBytes, diskBytes + other.diskBytes, indexBytes + other.indexBytes);
+    return new ModelledSize(
+        totalBytes + other.totalBytes, diskBytes + other.diskBytes, indexBytes + other.indexBytes);
   }
 
   ModelledSize subtractSize(ModelledSize other) {
-    return new ModelledSize(totalBytes - other.totalBytes, diskBytes - other.diskBytes, indexBytes - other.indexBytes);
+    return new ModelledSize(
+        totalBytes - other.totalBytes, diskBytes - other.diskBytes, indexBytes - other.indexBytes);
   }
 
   /** Returns whether an event of {@code eventBytes} must not grow. */

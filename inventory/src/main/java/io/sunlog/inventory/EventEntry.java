@@ -12,7 +12,8 @@ import java.util.List;
  */
 record EventEntry(Summary summary, long length, long checksum) {
   /** The fields that derive from the event's state. */
-  record Summary(EventListing listing, int holdCount, long modelledBytes, long derivedBytes, SaleTimes times) {
+  record Summary(
+      EventListing listing, int holdCount, long modelledBytes, long derivedBytes, SaleTimes times) {
     Summary(Event event) {
       this(
           new EventListing(
@@ -50,7 +51,8 @@ record EventEntry(Summary summary, long length, long checksum) {
         .writeBoolean(listing.cancelled())
         .writeNumber(listing.seatCount())
         .writeNumber(summary.holdCount())
-        .writeNumber(summary.modelledBytes()).writeNumber(summary.derivedBytes());
+        .writeNumber(summary.modelledBytes())
+        .writeNumber(summary.derivedBytes());
     summary.times().writeTo(writer).writeNumber(length).writeNumber(checksum);
   }
 
@@ -59,7 +61,12 @@ record EventEntry(Summary summary, long length, long checksum) {
         new EventListing(
             reader.readText(), reader.readBoolean(), reader.readBoolean(), reader.readInt());
     return new EventEntry(
-        new Summary(listing, reader.readInt(), reader.readNumber(), reader.readNumber(), SaleTimes.readFrom(reader)),
+        new Summary(
+            listing,
+            reader.readInt(),
+            reader.readNumber(),
+            reader.readNumber(),
+            SaleTimes.readFrom(reader)),
         reader.readNumber(),
         reader.readNumber());
   }

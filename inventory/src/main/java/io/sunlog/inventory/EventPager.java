@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The inventory's pager. A unit is an event, named by its id, a search of the order index, or an answer of {@link
  * ColdReservations}.
  */
-record EventPager(EventStore store, ColdReservations reservations, Inventory inventory) implements Pager {
+record EventPager(EventStore store, ColdReservations reservations, Inventory inventory)
+    implements Pager {
   @Override
   public void setResidentLimit(long limitBytes) {
     store.setResidentLimit(limitBytes);

@@ -123,7 +123,9 @@ final class EventReader {
     holds.forEachReservation(action);
   }
 
-  /** Returns a table with the next event's page that would have {@code id}, and reads no further. */
+  /**
+   * Returns a table with the next event's page that would have {@code id}, and reads no further.
+   */
   ReservationTable readPageFor(ReservationKind kind, long id) throws IOException {
     SnapshotPart pageKind =
         kind == ReservationKind.HOLD ? SnapshotPart.HOLD_PAGE : SnapshotPart.ORDER_PAGE;

@@ -400,7 +400,9 @@ public final class Inventory implements StateMachine {
     Result result = changeGroupedEvent(index, timeMillis, event, command);
     totals.replaceTimes(event.getId(), previousTimes, event.getTimes());
     totals.addChange(
-        event.getModelledBytes() - previousBytes, event.getDerivedBytes() - previousDerivedBytes, event.getHoldCount() - previousHoldCount);
+        event.getModelledBytes() - previousBytes,
+        event.getDerivedBytes() - previousDerivedBytes,
+        event.getHoldCount() - previousHoldCount);
     return result;
   }
 

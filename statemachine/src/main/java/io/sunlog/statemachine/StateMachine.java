@@ -68,8 +68,9 @@ public interface StateMachine {
   default void setMemoryBudget(long budgetBytes) {}
 
   /**
-   * Returns an estimate of the state's heap, or with a {@link #setDiskBudget disk budget} of its stored size, in constant time. It must depend only on the applied
-   * commands, also after a restore.
+   * Returns an estimate of the state's heap, or with a {@link #setDiskBudget disk budget} of its
+   * stored size, in constant time. It must depend only on the applied commands, also after a
+   * restore.
    */
   default long getModelledBytes() {
     return 0;

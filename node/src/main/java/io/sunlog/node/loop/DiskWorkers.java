@@ -36,7 +36,7 @@ public final class DiskWorkers {
   private static final long FEED_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** All replicas compress a segment at the same time, so each takes only a part of a core. */
-  private static final long BLOCK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long BLOCK_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
 
   private static final long COMPRESSION_POLL_NANOS = Duration.ofMillis(500).toNanos();
 

@@ -16,7 +16,7 @@ final class FeedCompressor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedCompressor.class);
 
   /** A read by key decompresses one block for each entry of a rare key. */
-  private static final int TARGET_BLOCK_BYTES = 64 << 10;
+  private static final int TARGET_BLOCK_BYTES = 32 << 10;
 
   /** The headers and tables would outweigh the gain in a smaller segment. */
   private static final int MIN_CONTENT_BYTES = 2 << 10;

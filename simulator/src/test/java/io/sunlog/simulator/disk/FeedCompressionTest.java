@@ -36,7 +36,7 @@ class FeedCompressionTest {
   private static final String HOT_EVENT = "summer-festival.tokyo-3";
   private static final StorageOptions OPTIONS = createOptions(200_000);
 
-  /** Two finished segments of four blocks, and the active one. */
+  /** Two finished segments of seven blocks, and the active one. */
   private static final SaleFeed SALE = new SaleFeed(5500, 500);
 
   private static final IndexSet ALL_INDEXES = IndexSet.ofRange(1, SALE.getLastIndex());
@@ -176,7 +176,7 @@ class FeedCompressionTest {
 
       scrubFeed(fixture);
       long missingCount = fixture.storage.getFeedCoverage().getMissing().countIndexes();
-      assertThat(missingCount).isLessThan(1000);
+      assertThat(missingCount).isLessThan(500);
       harmlessCount += missingCount == 0 ? 1 : 0;
       fixture.fetchGaps(source);
       scrubFeed(fixture);

@@ -258,7 +258,8 @@ class PagedInventoryTest implements SnapshotReader {
     long residentBytes = pager.getResidentBytes();
 
     // The first order of e0 follows its creation.
-    assertThat(readById("e0", ReservationKind.ORDER, 2)).isInstanceOf(Result.FoundReservation.class);
+    assertThat(readById("e0", ReservationKind.ORDER, 2))
+        .isInstanceOf(Result.FoundReservation.class);
     assertThat(readById("e0", ReservationKind.HOLD, holdId))
         .isInstanceOf(Result.FoundReservation.class);
     for (ReservationKind kind : ReservationKind.values()) {

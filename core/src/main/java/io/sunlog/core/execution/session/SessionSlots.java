@@ -34,6 +34,7 @@ final class SessionSlots {
 
   /** A restored page is null until its first use. */
   private final List<@Nullable Session @Nullable []> pages = new ArrayList<>();
+
   private final List<Snapshot> parts = new ArrayList<>();
   private final BitSet uncapturedPages = new BitSet();
   private int slotCount;
@@ -86,7 +87,9 @@ final class SessionSlots {
     getPage(pageIndex)[slot % PAGE_SLOTS] = session;
   }
 
-  /** Adds the {@code bytes} of {@code addedCount} slots, which {@link SessionScanner} has passed. */
+  /**
+   * Adds the {@code bytes} of {@code addedCount} slots, which {@link SessionScanner} has passed.
+   */
   void addEncodedPage(byte[] bytes, int addedCount) {
     pages.add(null);
     parts.add(new EncodedPage(bytes));

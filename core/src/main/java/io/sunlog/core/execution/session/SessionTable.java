@@ -200,7 +200,10 @@ public final class SessionTable {
     return Snapshot.concatenateParts(() -> parts);
   }
 
-  /** Each session keeps its slot, so that the next snapshot can share the unchanged pages. A page is decoded at its first use. */
+  /**
+   * Each session keeps its slot, so that the next snapshot can share the unchanged pages. A page is
+   * decoded at its first use.
+   */
   public static SessionTable restoreSnapshot(DataInputStream input, Limits limits)
       throws IOException {
     SessionTable table = new SessionTable(limits);
