@@ -65,7 +65,7 @@ final class EventModel {
   }
 
   long getDiskBytes() {
-    return getModelledBytes() - 8L * seats.getUsedBlockSeatCount() - 28L * orders.size();
+    return getModelledBytes() - 8L * seats.getUsedBlockSeatCount() - 20L * orders.size();
   }
 
   void extendLayout(SeatLayout extended) {

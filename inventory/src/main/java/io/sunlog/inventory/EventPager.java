@@ -11,8 +11,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inventory's pager. A unit is an event, named by its id, a search of the order index, or an answer of {@link
- * ColdReservations}.
+ * The inventory's pager. A unit is an event, named by its id, a search of the order index, or an
+ * answer of {@link ColdReservations}.
  */
 record EventPager(EventStore store, ColdReservations reservations, Inventory inventory)
     implements Pager {

@@ -9,8 +9,8 @@ final class MemoryModel {
   /** For each seat of a block that has a held or sold seat. */
   static final int SEAT_OWNER_BYTES = 8;
 
-  /** The part of an order's size that is not stored: its slots in a page and in the buyer index. */
-  static final int DERIVED_ORDER_BYTES = 28;
+  /** The part of an order's size that is not stored. The rest covers its order index entry. */
+  static final int DERIVED_ORDER_BYTES = 20;
 
   /** For each remembered expiry, in an array that grows by doubling. */
   static final int EXPIRED_HOLD_BYTES = 16;

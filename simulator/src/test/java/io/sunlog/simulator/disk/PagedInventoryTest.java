@@ -293,7 +293,7 @@ class PagedInventoryTest implements SnapshotReader {
     fillEvents(1000);
     long storedBytes = saveSnapshot().sizeBytes();
     restartReplica();
-    assertThat(inventory.getModelledBytes()).isGreaterThan(3 * storedBytes);
+    assertThat(inventory.getModelledBytes()).isGreaterThan(2 * storedBytes);
 
     inventory.setDiskBudget(1L << 40);
 

@@ -214,7 +214,7 @@ class PagedStateTest extends Scenario {
       orderCount++;
     }
     assertThat(getResidentBytes(TOKYO_1)).isBetween(19_000L, 21_000L);
-    assertThat(getUsedBytes()).isLessThan(getResidentBytes(TOKYO_1) - 28L * orderCount);
+    assertThat(getUsedBytes()).isLessThan(getResidentBytes(TOKYO_1) - 20L * orderCount);
     assertThat(submitForReason(InventoryRequests.createOrder(EVENT_ID, "ann", 999)))
         .isEqualTo(REASON);
     int eventCount = 0;
