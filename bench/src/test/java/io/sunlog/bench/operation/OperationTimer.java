@@ -111,6 +111,7 @@ final class OperationTimer {
   /** Each request has {@code size} seats or codes. The event has no order before or afterwards. */
   private void runPresaleOperations(String id, int size) {
     String name = "c" + size;
+    String sizeName = size == 1 ? "1" : "up to 1,000";
     var channel =
         SetChannelRequest.newBuilder()
             .setEventId(id)
@@ -119,9 +120,9 @@ final class OperationTimer {
     timeSuccess("`SetChannel`, all", () -> inventory.setChannel(channel.build()));
     var codes = SetAccessCodesRequest.newBuilder().setEventId(id).setChannel(name).setMaxUses(size);
     IntStream.range(0, size).forEach(number -> codes.addCodes("%064d".formatted(number)));
-    timeSuccess("`SetAccessCodes`, " + size, () -> inventory.setAccessCodes(codes.build()));
+    timeSuccess("`SetAccessCodes`, " + sizeName, () -> inventory.setAccessCodes(codes.build()));
     var list = ListAccessCodesRequest.newBuilder().setEventId(id).setLimit(size).build();
-    timeSuccess("`ListAccessCodes`, " + size, () -> inventory.listAccessCodes(list));
+    timeSuccess("`ListAccessCodes`, " + sizeName, () -> inventory.listAccessCodes(list));
     timeSuccess("`ListChannels`", () -> inventory.listChannels(id));
     var range = GetSeatRangeRequest.newBuilder().setEventId(id).setChannel("public").build();
     timeSuccess("`GetSeatRange`, 100,000 of a channel", () -> inventory.getSeatRange(range));
@@ -134,7 +135,7 @@ final class OperationTimer {
             .setAccessCode(codes.getCodes(0));
     String soldId =
         timeSuccess(
-                "`CreateOrder` with a code, " + size, () -> inventory.createOrder(order.build()))
+                "`CreateOrder` with a code, " + sizeName, () -> inventory.createOrder(order.build()))
             .getOrderId();
     var transfer =
         TransferOrderRequest.newBuilder()
@@ -143,10 +144,10 @@ final class OperationTimer {
             .setOrderId(soldId)
             .setToBuyer("bob");
     String orderId =
-        timeSuccess("`TransferOrder`, " + size, () -> inventory.transferOrder(transfer.build()))
+        timeSuccess("`TransferOrder`, " + sizeName, () -> inventory.transferOrder(transfer.build()))
             .getOrderId();
     var checkIn = CheckInRequest.newBuilder().setEventId(id).setOrderId(orderId).build();
-    timeSuccess("`CheckIn`, " + size, () -> inventory.checkInSeats(checkIn));
+    timeSuccess("`CheckIn`, " + sizeName, () -> inventory.checkInSeats(checkIn));
     inventory.refundOrder(id, orderId, "bob").getValueOrThrow();
   }
 
@@ -204,7 +205,7 @@ final class OperationTimer {
     timeSuccess("`OpenEvent`", () -> inventory.openEvent(eventId));
     timeSuccess("`AppendRecord`, 100 bytes", () -> inventory.appendRecord(RECORD));
     runAppends();
-    CreateEventRequest copy = event.defineEvent(eventId + ".copy");
+    CreateEventRequest copy = event.defineEvent(eventId + ".copy").toBuilder().clearMaxSeatsPerBuyer().build();
     timeSuccess("`CreateEvent`", () -> inventory.createEvent(copy));
     changeEmptyEvent(copy.getEventId());
     timeSuccess("`DeleteEvent`", () -> inventory.deleteEvent(copy.getEventId()));
