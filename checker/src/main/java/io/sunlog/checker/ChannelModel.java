@@ -39,11 +39,11 @@ final class ChannelModel {
   private long codeBytes;
 
   long getModelledBytes(SeatLayout layout) {
-    long channelCount = channels.size() - 1;
+    long channelCount = channels.size() - 1L;
     return channelCount == 0
         ? 0
-        : Math.min(layout.getSeatCount(), 1_000_000L)
-            + channelCount * (1024 + 32L * layout.sections.size() + layout.getSeatCount() / 32L)
+        : Math.min(layout.getSeatCount(), 1_000_000)
+            + channelCount * (1024 + 32L * layout.sections.size() + layout.getSeatCount() / 32)
             + codeBytes;
   }
 

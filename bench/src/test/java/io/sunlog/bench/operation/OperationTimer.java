@@ -135,7 +135,8 @@ final class OperationTimer {
             .setAccessCode(codes.getCodes(0));
     String soldId =
         timeSuccess(
-                "`CreateOrder` with a code, " + sizeName, () -> inventory.createOrder(order.build()))
+                "`CreateOrder` with a code, " + sizeName,
+                () -> inventory.createOrder(order.build()))
             .getOrderId();
     var transfer =
         TransferOrderRequest.newBuilder()
@@ -205,7 +206,8 @@ final class OperationTimer {
     timeSuccess("`OpenEvent`", () -> inventory.openEvent(eventId));
     timeSuccess("`AppendRecord`, 100 bytes", () -> inventory.appendRecord(RECORD));
     runAppends();
-    CreateEventRequest copy = event.defineEvent(eventId + ".copy").toBuilder().clearMaxSeatsPerBuyer().build();
+    CreateEventRequest copy =
+        event.defineEvent(eventId + ".copy").toBuilder().clearMaxSeatsPerBuyer().build();
     timeSuccess("`CreateEvent`", () -> inventory.createEvent(copy));
     changeEmptyEvent(copy.getEventId());
     timeSuccess("`DeleteEvent`", () -> inventory.deleteEvent(copy.getEventId()));

@@ -15,6 +15,7 @@ import io.sunlog.simulator.cluster.Call;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,6 +66,19 @@ class BoxOfficeConflictTest extends Scenario {
           """)
   void readWaitsForWritesThatChangeItsAnswer(String writes, String reads) throws IOException {
     createMappedEvent();
+    assertReadsWait(writes, reads);
+  }
+
+  @Test
+  void readWaitsForABestAvailableWriteInAChannel() throws IOException {
+    createMappedEvent();
+    awaitOk(submitWrite(TOKYO_1, parseRequests("set_channel name: 'fans' seats: 13").getFirst()));
+    cluster.runFor(ofSeconds(1));
+    assertReadsWait(
+        "create_hold BUYER count: 1 channel: 'fans'", "get_seat seat: 13; list_channels");
+  }
+
+  private void assertReadsWait(String writes, String reads) throws IOException {
     List<Request> queries = parseRequests(reads);
     List<Response> oldAnswers = awaitResponses(submitReads(LONDON_1, queries));
     long nextIndex = cluster.getStatus(TOKYO_1).lastIndex() + 1;
