@@ -14,9 +14,9 @@ final class EventImage {
   /** The parts of one resident event, by the objects that {@link Event#captureParts} returns. */
   static final class PartTable {
     /** Shared by all new tables, and never modified. */
-private static final IdentityHashMap<Snapshot, EventPart> NO_PARTS = new IdentityHashMap<>(0);
+    private static final IdentityHashMap<Snapshot, EventPart> NO_PARTS = new IdentityHashMap<>(0);
 
-private IdentityHashMap<Snapshot, EventPart> partsByObject = NO_PARTS;
+    private IdentityHashMap<Snapshot, EventPart> partsByObject = NO_PARTS;
 
     /** {@code parts} have the bytes of {@code objects}, in the same order. */
     synchronized void setParts(List<Snapshot> objects, List<EventPart> parts) {

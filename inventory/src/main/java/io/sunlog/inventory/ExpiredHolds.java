@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The ids of an event's most recently expired holds, in a copy-on-write ring. */
 final class ExpiredHolds {
   private static final int CAPACITY = Limits.REMEMBERED_EXPIRIES;
-private static final long[] NO_IDS = {};
+  private static final long[] NO_IDS = {};
 
   private long[] ids = NO_IDS;
   private long totalCount;
