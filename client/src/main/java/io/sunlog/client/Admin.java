@@ -1,5 +1,6 @@
 package io.sunlog.client;
 
+import io.sunlog.api.v1.GetStatusRequest;
 import com.google.protobuf.Empty;
 import io.sunlog.api.v1.AnnounceSaleRequest;
 import io.sunlog.api.v1.BackupRequest;
@@ -26,6 +27,8 @@ import java.util.function.Function;
 
 /** The status and operations calls. */
 public final class Admin {
+  private static final Request GET_STATUS = Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
+
   private final SunlogClient client;
 
   Admin(SunlogClient client) {
@@ -34,11 +37,16 @@ public final class Admin {
 
   /** Returns the status of the nearest replica. */
   public CompletableFuture<Result<ReplicaStatus>> getStatus() {
-    return execute(Gateway.GET_STATUS.toBuilder(), Response::getStatus);
+    return execute(GET_STATUS.toBuilder(), Response::getStatus);
   }
 
   /** Returns the status of the replica at {@code endpoint}, in one attempt. */
   public CompletableFuture<Result<ReplicaStatus>> getStatus(Endpoint endpoint) {
+    return client.executeAt(endpoint, GET_STATUS, Response::getStatus);
+  }
+
+  /** Like {@link #getStatus(Endpoint)}, for frequent calls. Its details may be 1 s old. */
+  public CompletableFuture<Result<ReplicaStatus>> getCachedStatus(Endpoint endpoint) {
     return client.executeAt(endpoint, Gateway.GET_STATUS, Response::getStatus);
   }
 

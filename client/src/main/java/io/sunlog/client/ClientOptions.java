@@ -23,6 +23,7 @@ public final class ClientOptions {
   private @Nullable Credentials credentials;
   private boolean clockTokensEnabled = true;
   private boolean readSharingEnabled = true;
+  private boolean connectionRotationEnabled;
 
   /** Creates the default options for the replicas at {@code endpoints}, each {@code HOST:PORT}. */
   public ClientOptions(List<String> endpoints) {
@@ -112,6 +113,20 @@ public final class ClientOptions {
 
   boolean isReadSharingEnabled() {
     return readSharingEnabled;
+  }
+
+  /**
+   * Sets whether HTTP requests open all permitted connections and use them in turn, as independent
+   * callers would. It is for load tests, and off by default since it only adds cost. See
+   * journal/single-requests.md.
+   */
+  public ClientOptions setConnectionRotationEnabled(boolean connectionRotationEnabled) {
+    this.connectionRotationEnabled = connectionRotationEnabled;
+    return this;
+  }
+
+  boolean isConnectionRotationEnabled() {
+    return connectionRotationEnabled;
   }
 
   @Nullable Credentials getCredentials() {

@@ -19,10 +19,13 @@ import org.slf4j.LoggerFactory;
 /** One replica as the client sees it: its links and its health. Owned by the event loop. */
 final class Gateway {
   static final Request GET_STATUS =
-      Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
+      Request.newBuilder().setGetStatus(GetStatusRequest.newBuilder().setCached(true)).build();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final int PROBE_LINK_INDEX = 0;
+
+  /** More idle links share the probes of this many, which would otherwise outnumber the requests. */
+  private static final int MAX_IDLE_PROBED_LINKS = 16;
 
   /** Above the interval of a busy link's probes, so that a fast upload opens no connection. */
   private static final long UPLOAD_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(120);
@@ -239,10 +242,11 @@ final class Gateway {
         || hasBacklog()) {
       return;
     }
+    long idleNanos = elapsedNanos * MAX_IDLE_PROBED_LINKS / Math.max(links.length, MAX_IDLE_PROBED_LINKS);
     for (int index = PROBE_LINK_INDEX + 1; index < links.length; index++) {
       Link link = links[index];
       if (link != null) {
-        link.checkSilence(elapsedNanos);
+        link.checkSilence(elapsedNanos, idleNanos);
       }
     }
   }

@@ -256,9 +256,11 @@ final class Link implements Connection.Listener {
    * Advances the silence of a link without the gateway's probes by {@code elapsedNanos}, in which
    * the replica was responsive. Probes a link that is silent or not ready, and closes it if the
    * silence continues.
+   *
+   * @param idleNanos replaces {@code elapsedNanos} while the link awaits no response
    */
-  void checkSilence(long elapsedNanos) {
-    silenceNanos += elapsedNanos;
+  void checkSilence(long elapsedNanos, long idleNanos) {
+    silenceNanos += awaitsResponse || silenceProbeRequestId >= 0 ? elapsedNanos : idleNanos;
     if (notReady
         && !closed
         && getTimeNanos() - silenceProbeStartNanos >= SILENCE_PROBE_DELAY_NANOS

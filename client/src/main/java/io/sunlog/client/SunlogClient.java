@@ -69,7 +69,7 @@ public final class SunlogClient implements AutoCloseable {
             group,
             loop,
             credentials,
-            options.areClockTokensEnabled());
+            options.areClockTokensEnabled(), options.isConnectionRotationEnabled());
     dispatcher = new Dispatcher(options, factory);
     terminationListener = termination -> dispatcher.endCalls();
     loop.terminationFuture().addListener(terminationListener);

@@ -269,7 +269,7 @@ class CallLifecycleTest {
     Dispatcher created =
         new Dispatcher(
             new ClientOptions(List.of("replica:1")).setTimeout(Duration.ofMillis(TIMEOUT_MILLIS)),
-            new ConnectionFactory(Transport.STREAM, endpoint -> 2, loop, loop, null, false),
+            new ConnectionFactory(Transport.STREAM, endpoint -> 2, loop, loop, null, false, false),
             (endpoint, listener) -> new ScriptedConnection(listener));
     created.startTicks();
     return created;

@@ -135,7 +135,7 @@ class RouterTest {
   private static Gateway createGateway(String host) {
     return new Gateway(
         null,
-        new ConnectionFactory(Transport.STREAM, endpoint -> 1, null, null, null, true),
+        new ConnectionFactory(Transport.STREAM, endpoint -> 1, null, null, null, true, false),
         Endpoint.parseAddress(host + ":1"));
   }
 

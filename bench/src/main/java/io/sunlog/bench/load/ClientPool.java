@@ -155,6 +155,7 @@ public final class ClientPool implements Closeable {
             // Separate requests or connections stand for independent callers.
             .setReadSharingEnabled(
                 transport == Transport.STREAM && region.connectionsPerReplica() == 1)
+            .setConnectionRotationEnabled(region.rotatesConnections())
             .setCredentials(credentials)
             .setTimeout(Duration.ofNanos(PhaseStatistics.TIMEOUT_NANOS))
             .setMaxInFlightRequests(MAX_IN_FLIGHT_PER_SHARD)

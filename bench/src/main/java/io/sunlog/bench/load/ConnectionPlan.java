@@ -31,7 +31,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
       int clientCount,
       int firstShardNumber,
       int shardCount,
-      int connectionsPerReplica) {
+      int connectionsPerReplica, boolean rotatesConnections) {
     long countSockets() {
       return (long) shardCount * route.gatewayCount() * connectionsPerReplica;
     }
@@ -90,7 +90,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
       if (route != null) {
         int perReplica = getConnectionsPerReplica(route, shardCount, regions.size());
         divided.add(
-            new RegionClients(region, route, clientCount, shardNumber, shardCount, perReplica));
+            new RegionClients(region, route, clientCount, shardNumber, shardCount, perReplica, connectionCount > 0));
       }
       shardNumber += shardCount;
     }

@@ -240,7 +240,7 @@ public final class StatusMonitor implements AutoCloseable {
 
     void requestStatus() {
       if (requestPending.compareAndSet(false, true)) {
-        var _ = client.getAdmin().getStatus(endpoint).thenAccept(this::recordResult);
+        var _ = client.getAdmin().getCachedStatus(endpoint).thenAccept(this::recordResult);
       }
     }
 

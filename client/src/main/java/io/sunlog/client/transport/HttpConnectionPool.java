@@ -45,6 +45,7 @@ public final class HttpConnectionPool implements Connection {
   private final int port;
   private final @Nullable Credentials credentials;
   private final int maxSocketCount;
+  private final boolean rotating;
   private final EventLoopGroup group;
   private final EventLoop loop;
   private final Listener listener;
@@ -67,6 +68,7 @@ public final class HttpConnectionPool implements Connection {
       int port,
       @Nullable Credentials credentials,
       int maxSocketCount,
+ boolean rotating,
       EventLoopGroup group,
       EventLoop loop,
       Listener listener) {
@@ -74,6 +76,7 @@ public final class HttpConnectionPool implements Connection {
     this.port = port;
     this.credentials = credentials;
     this.maxSocketCount = maxSocketCount;
+ this.rotating = rotating;
     this.group = group;
     this.loop = loop;
     this.listener = listener;
@@ -104,13 +107,25 @@ public final class HttpConnectionPool implements Connection {
       unsentRequests.removeRequest();
       Request request = next.request().toBuilder().setRequestId(next.requestId()).build();
       busySocketCount++;
-      HttpSocket socket = idleSockets.pollLast();
+      HttpSocket socket = takeIdleSocket(request);
       if (socket == null) {
         openSocket(request);
       } else {
         startExchange(socket, request);
       }
     }
+  }
+
+  /** Returns null if {@code request} should open a socket. */
+  private @Nullable HttpSocket takeIdleSocket(Request request) {
+    if (!rotating || request.hasGetStatus()) {
+      return idleSockets.pollLast();
+    }
+    boolean grows =
+        channels.size() < maxSocketCount
+            && connectingCount < MIN_CONCURRENT_HANDSHAKES
+            && mayOpenSocket(request);
+    return grows ? null : idleSockets.pollFirst();
   }
 
   private void startExchange(HttpSocket socket, Request request) {

@@ -49,7 +49,7 @@ class HttpConnectionPoolTest implements Connection.Listener {
     Socket socket;
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String host = server.getInetAddress().getHostAddress();
-      pool = new HttpConnectionPool(host, server.getLocalPort(), null, 8, group, loop, this);
+      pool = new HttpConnectionPool(host, server.getLocalPort(), null, 8, false, group, loop, this);
       sendRequest(pool, 1);
       socket = server.accept();
     }
@@ -74,7 +74,7 @@ class HttpConnectionPoolTest implements Connection.Listener {
     try (var server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       server.setSoTimeout(10_000);
       String host = server.getInetAddress().getHostAddress();
-      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 2, group, loop, this);
+      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 2, false, group, loop, this);
       sendRequest(pool, 1);
       try (Socket abandoned = server.accept()) {
         assertNextRequest(abandoned, 1);
@@ -100,7 +100,7 @@ class HttpConnectionPoolTest implements Connection.Listener {
   void reusesTheSocketOfAnAbandonedRequestThatIsAnsweredLate() throws Exception {
     try (var server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       String host = server.getInetAddress().getHostAddress();
-      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 1, group, loop, this);
+      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 1, false, group, loop, this);
       sendRequest(pool, 1);
       try (Socket socket = server.accept()) {
         assertNextRequest(socket, 1);

@@ -70,6 +70,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     handler.decoder().frameListener(this);
     client.meterDecoder(handler);
     Channel channel = client.getChannel();
+    channel.pipeline().addBefore(channel.pipeline().context(handler).name(), null, new FlushFilter());
     channel.config().setAllocator(new FrameAllocator(channel.alloc()));
     channel
         .pipeline()
@@ -183,6 +184,25 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
       return super.onDataRead(context, streamId, copy, padding, endOfStream);
     } finally {
       input.updateCharge();
+    }
+  }
+
+  /** Drops a flush without output. Netty makes one after each read, and it enters the TLS engine. */
+  private static final class FlushFilter extends ChannelOutboundHandlerAdapter {
+    private boolean hasOutput = true;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+      hasOutput = true;
+      var _ = context.write(message, promise);
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      if (hasOutput) {
+        hasOutput = false;
+        context.flush();
+      }
     }
   }
 

@@ -46,9 +46,7 @@ public final class GrpcServer implements AutoCloseable {
     STREAM_LOGGER.setFilter(
         line ->
             !(line.getThrown() instanceof Http2Exception cause
-                && (cause.error() == Http2Error.STREAM_CLOSED
-                    || String.valueOf(cause.getMessage())
-                        .startsWith("Stream closed before write"))));
+                && cause.error() == Http2Error.STREAM_CLOSED));
     CONNECTION_LOGGER.setLevel(Level.WARNING);
   }
 
@@ -73,7 +71,8 @@ public final class GrpcServer implements AutoCloseable {
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .keepAliveTime(1, TimeUnit.MINUTES)
-            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            // Clients ping when they receive data, and gRPC does not see unary responses.
+            .permitKeepAliveTime(0, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addTransportFilter(GrpcConnection.createFilter(service, network, security))
             // The last interceptor runs first.

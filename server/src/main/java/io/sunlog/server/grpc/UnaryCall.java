@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** One unary call, from its HEADERS frame to its response. It runs on one event loop. */
 final class UnaryCall implements ResponseSink {
   private static final int CALL_OVERHEAD_BYTES = 1536;
-  private static final int INITIAL_RESPONSE_CAPACITY = 256;
 
   /** When the HEADERS frame was read, on the clock of {@link System#nanoTime}. */
   final long startNanos = System.nanoTime();
@@ -153,10 +152,7 @@ final class UnaryCall implements ResponseSink {
   public <T> void addEncoded(long requestId, T value, BiConsumer<T, ProtoOutput> encoder) {
     Http2Stream openStream = takeStream();
     if (openStream != null) {
-      ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
-      encoder.accept(value, output);
-      transferCharge.setBytes(output.getArray().length);
-      connection.sendResponse(openStream, output);
+      transferCharge.setBytes(connection.sendResponse(openStream, value, encoder));
     }
   }
 

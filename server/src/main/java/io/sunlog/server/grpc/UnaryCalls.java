@@ -1,5 +1,8 @@
 package io.sunlog.server.grpc;
 
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+import io.netty.channel.ChannelFuture;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -45,6 +48,9 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
   /** Every request is answered within this time. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final int INITIAL_RESPONSE_CAPACITY = 256;
+  private static final byte[] EMPTY_PREFIX = new byte[CallInput.PREFIX_BYTES];
+
   private final ApiService service;
   private final ClientNetwork network;
   private final ClientConnection client;
@@ -76,9 +82,7 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
   @Nullable UnaryCall startCall(Http2Stream stream, UnaryMethod method, Http2Headers headers) {
     MemoryAccount account = client.getAccount();
     if (!account.hasCallCapacity()) {
-      ProtoOutput output = new ProtoOutput(0);
-      output.writeFields(recordRefusal(MemoryAccount.REFUSAL_MESSAGE));
-      sendResponse(stream, output);
+      var _ = sendResponse(stream, recordRefusal(MemoryAccount.REFUSAL_MESSAGE), (refusal, output) -> output.writeFields(refusal));
       return null;
     }
     Caller caller;
@@ -145,43 +149,46 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     return Responses.createUnknown(Responses.OVERLOADED, message).build();
   }
 
-  void sendResponse(Http2Stream stream, ProtoOutput response) {
-    // It stays in the heap until the socket takes it; see FrameAllocator.
-    ByteBuf message = Unpooled.buffer(CallInput.PREFIX_BYTES + response.getSize());
-    message.writeByte(0).writeInt(response.getSize());
-    message.writeBytes(response.getArray(), 0, response.getSize());
-    ChannelHandlerContext context = handlerContext;
+  /** Returns the memory that the response holds until {@code stream} closes. */
+  <T> int sendResponse(Http2Stream stream, T value, BiConsumer<T, ProtoOutput> encoder) {
+    ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
+    output.writeFields(EMPTY_PREFIX);
+    encoder.accept(value, output);
+    ByteBuffer.wrap(output.getArray()).putInt(1, output.getSize() - EMPTY_PREFIX.length);
+    stream.headersSent(false);
     handler
         .encoder()
-        .writeHeaders(
-            context, stream.id(), UnaryHeaders.RESPONSE_HEADERS, 0, false, context.newPromise());
-    handler.encoder().writeData(context, stream.id(), message, 0, false, context.newPromise());
-    endStream(stream, UnaryHeaders.OK_TRAILERS);
+        .flowController()
+        .addFlowControlled(
+            stream, new UnaryResponse(handler, stream, output.getArray(), output.getSize()));
+    flushTask.scheduleTask();
+    return output.getArray().length;
   }
 
   void sendFailure(Http2Stream stream, Status status) {
-    endStream(stream, UnaryHeaders.encodeFailure(status));
-  }
-
-  private void endStream(Http2Stream stream, Http2Headers trailers) {
     ChannelHandlerContext context = handlerContext;
-    boolean receivesInput = stream.state().remoteSideOpen();
-    var sent =
-        handler
-            .encoder()
-            .writeHeaders(context, stream.id(), trailers, 0, true, context.newPromise());
-    if (receivesInput) {
-      sent.addListener(_ -> context.executor().execute(() -> stopInput(stream)));
-    }
+    Http2Headers headers = UnaryHeaders.encodeFailure(status);
+    stream.headersSent(false);
+    ChannelFuture written =
+        handler.encoder().frameWriter().writeHeaders(context, stream.id(), headers, 0, true, context.newPromise());
+    closeStream(handler, context, stream, written);
     flushTask.scheduleTask();
   }
 
-  /** See RFC 9113, section 8.1. */
-  private void stopInput(Http2Stream stream) {
+  /** Records the last frame of {@code stream}, and stops any input (RFC 9113, section 8.1). */
+  static void closeStream(
+      Http2ConnectionHandler handler, ChannelHandlerContext context, Http2Stream stream, ChannelFuture written) {
+    if (stream.state().remoteSideOpen()) {
+      written.addListener(_ -> context.executor().execute(() -> stopInput(handler, context, stream)));
+    }
+    // A stream that closed during its own write would disturb the flow controller.
+    written.addListener(_ -> handler.closeStreamLocal(stream, written));
+  }
+
+  private static void stopInput(Http2ConnectionHandler handler, ChannelHandlerContext context, Http2Stream stream) {
     if (stream.state() != Http2Stream.State.CLOSED) {
-      handler.resetStream(
-          handlerContext, stream.id(), Http2Error.NO_ERROR.code(), handlerContext.newPromise());
-      flushTask.scheduleTask();
+      handler.resetStream(context, stream.id(), Http2Error.NO_ERROR.code(), context.newPromise());
+      context.flush();
     }
   }
 }

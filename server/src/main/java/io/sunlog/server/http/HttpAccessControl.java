@@ -1,5 +1,6 @@
 package io.sunlog.server.http;
 
+import io.sunlog.server.security.Authenticator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.sunlog.server.security.Caller;
@@ -16,7 +17,7 @@ record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard, Cor
    * @param resource what the request asks for; null for the API and for an unknown path
    * @throws InvalidRequestException if the request is refused
    */
-  @Nullable Caller admitRequest(HttpRequest head, @Nullable HttpResource resource) {
+  @Nullable Caller admitRequest(HttpRequest head, @Nullable HttpResource resource, Authenticator authenticator) {
     if (!security.isEnabled()) {
       browserGuard.checkRequest(head);
     }
@@ -29,7 +30,7 @@ record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard, Cor
             ? SeatStreamRoute.findAccessToken(head)
             : null;
     return urlToken == null
-        ? security.authenticateCaller(authorization)
+        ? authenticator.authenticateCaller(authorization)
         : security.authenticateUrlToken(urlToken);
   }
 }

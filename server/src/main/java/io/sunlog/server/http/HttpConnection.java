@@ -1,5 +1,6 @@
 package io.sunlog.server.http;
 
+import io.sunlog.server.security.Authenticator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -76,6 +77,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private final StreamHub streams;
   private final Map<String, HttpResource> resources;
   private final HttpAccessControl accessControl;
+  private final Authenticator authenticator;
   private final Channel channel;
   private final BooleanSupplier draining;
   private final ConnectionLimiter limiter;
@@ -170,7 +172,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     this.connection = connection;
     account = connection.getAccount();
     this.accessControl = accessControl;
-
+    authenticator = new Authenticator(accessControl.security());
     this.resources = resources;
     channel = connection.getChannel();
     advanceTask = new CoalescedTask(channel.eventLoop(), this::advanceExchanges);
@@ -289,7 +291,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       if (exchange.isRead() || exchange.getMethod().equals(HttpMethod.OPTIONS)) {
         exchange.resource = resources.get(exchange.parseUrl().rawPath());
       }
-      exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
+      exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource, authenticator);
       if (exchange.caller != null) {
         limiter.recordCaller(connection, exchange.caller);
       }
@@ -456,7 +458,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     exchange.contentCharge.setBytes(0);
     try {
       if (exchange.caller != null && exchange.caller.isRevoked()) {
-        exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource);
+        exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource, authenticator);
       }
       if (accessControl.cors().isPreflight(exchange.head)) {
         exchange.setResponse(Cors.createPreflightResponse());

@@ -1,5 +1,10 @@
 package io.sunlog.server.http;
 
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -83,19 +88,36 @@ final class HttpRoutes {
           createRoute("POST /v1/admin/policy", Request.SET_POLICY_FIELD_NUMBER),
           createRoute("POST /v1/admin/recover", Request.RECOVER_FIELD_NUMBER));
 
-  record Route(HttpMethod method, List<String> segments, FieldDescriptor operation) {
-    boolean matchesPath(String[] path) {
-      if (path.length != segments.size()) {
-        return false;
+  record Route(HttpMethod method, List<String> segments, FieldDescriptor operation) {}
+
+  /** A route with the field that each segment sets, or null for a literal segment. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record IndexedRoute(
+      HttpMethod method, String[] segments, @Nullable FieldDescriptor[] pathFields, FieldDescriptor operation) {
+    static IndexedRoute indexRoute(Route route) {
+      @Nullable FieldDescriptor[] fields = new FieldDescriptor[route.segments().size()];
+      for (int i = 0; i < fields.length; i++) {
+        String segment = route.segments().get(i);
+        if (segment.startsWith(":")) {
+          fields[i] = Objects.requireNonNull(route.operation().getMessageType().findFieldByName(segment.substring(1)), segment);
+        }
       }
+      return new IndexedRoute(route.method(), route.segments().toArray(String[]::new), fields, route.operation());
+    }
+
+    /** {@code path} has as many segments as this route. */
+    boolean matchesPath(String[] path) {
       for (int i = path.length - 1; i >= 0; i--) {
-        if (!segments.get(i).startsWith(":") && !segments.get(i).equals(path[i])) {
+        if (pathFields[i] == null && !segments[i].equals(path[i])) {
           return false;
         }
       }
       return true;
     }
   }
+
+  private static final Map<Integer, List<IndexedRoute>> ROUTES_BY_LENGTH =
+      ROUTES.stream().map(IndexedRoute::indexRoute).collect(Collectors.groupingBy(route -> route.segments().length));
 
   private HttpRoutes() {}
 
@@ -108,7 +130,7 @@ final class HttpRoutes {
   /** Throws {@link IllegalArgumentException} for an unknown route or a malformed field. */
   static Request parseRequest(HttpMethod method, QueryStringDecoder url, byte[] body) {
     String[] path = url.rawPath().split("/", -1);
-    Route route = findRoute(method, url, path);
+    IndexedRoute route = findRoute(method, url, path);
     Request.Builder request = Request.newBuilder();
     Message.Builder message = request.newBuilderForField(route.operation());
     if (method.equals(HttpMethod.GET)) {
@@ -128,13 +150,13 @@ final class HttpRoutes {
               + Limits.quoteText(url.rawQuery()));
     }
     for (int i = 0; i < path.length; i++) {
-      String segment = route.segments().get(i);
-      if (segment.startsWith(":")) {
+      FieldDescriptor field = route.pathFields()[i];
+      if (field != null) {
         JsonRequestReader.readParameter(
-            segment.substring(1),
+            field,
             decodeUtf8(
                 QueryStringDecoder.decodeComponent(path[i], StandardCharsets.ISO_8859_1), url),
-            url.parameters().containsKey(segment.substring(1)),
+            url.parameters().containsKey(field.getName()),
             message);
       }
     }
@@ -143,6 +165,9 @@ final class HttpRoutes {
 
   /** Refuses malformed {@code bytes}, since a replacement character would name another buyer. */
   private static String decodeUtf8(String bytes, QueryStringDecoder url) {
+    if (CharMatcher.ascii().matchesAllOf(bytes)) {
+ return bytes;
+}
     ByteString encoded = ByteString.copyFrom(bytes, StandardCharsets.ISO_8859_1);
     if (!encoded.isValidUtf8()) {
       throw new IllegalArgumentException(
@@ -151,8 +176,8 @@ final class HttpRoutes {
     return encoded.toStringUtf8();
   }
 
-  private static Route findRoute(HttpMethod method, QueryStringDecoder url, String[] path) {
-    for (Route route : ROUTES) {
+  private static IndexedRoute findRoute(HttpMethod method, QueryStringDecoder url, String[] path) {
+    for (IndexedRoute route : findCandidates(path)) {
       if (route.method().equals(method) && route.matchesPath(path)) {
         return route;
       }
@@ -161,10 +186,14 @@ final class HttpRoutes {
         NOT_FOUND, "the path " + Limits.quoteText(url.rawPath()) + " does not exist");
   }
 
+  private static List<IndexedRoute> findCandidates(String[] path) {
+    return ROUTES_BY_LENGTH.getOrDefault(path.length, List.of());
+  }
+
   /** Returns the methods that {@code rawPath} takes; none if it is not a path of the API. */
   static List<HttpMethod> findMethods(String rawPath) {
     String[] path = rawPath.split("/", -1);
-    return ROUTES.stream().filter(route -> route.matchesPath(path)).map(Route::method).toList();
+    return findCandidates(path).stream().filter(route -> route.matchesPath(path)).map(IndexedRoute::method).toList();
   }
 
   private static Route createRoute(String pattern, int operationNumber) {

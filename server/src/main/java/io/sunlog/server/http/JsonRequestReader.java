@@ -69,7 +69,11 @@ public final class JsonRequestReader {
    *     default value
    */
   static void readParameter(String name, String text, boolean alreadySet, Message.Builder message) {
-    FieldDescriptor field = findField(name, message);
+    readParameter(findField(name, message), text, alreadySet, message);
+  }
+
+  static void readParameter(FieldDescriptor field, String text, boolean alreadySet, Message.Builder message) {
+    String name = field.getName();
     JsonNode node = MAPPER.getNodeFactory().textNode(text);
     if (field.getJavaType() == FieldDescriptor.JavaType.BOOLEAN) {
       if (text.equals("true") || text.equals("false")) {

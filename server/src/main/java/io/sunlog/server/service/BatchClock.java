@@ -30,9 +30,13 @@ final class BatchClock {
       return response.setClockToken(text).setClockMinAgeMs(minAgeMillis);
     }
 
-    void encodeAnswer(Outcome.Answered answer, ProtoOutput output) {
+    void encodeFields(ProtoOutput output) {
       output.writeText(Response.CLOCK_TOKEN_FIELD_NUMBER, text);
       output.writeNumber(Response.CLOCK_MIN_AGE_MS_FIELD_NUMBER, minAgeMillis);
+    }
+
+    void encodeAnswer(Outcome.Answered answer, ProtoOutput output) {
+      encodeFields(output);
       AnswerEncoder.encodeAnswer(answer, output);
     }
   }

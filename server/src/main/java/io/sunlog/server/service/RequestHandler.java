@@ -172,7 +172,10 @@ public final class RequestHandler implements RequestExecutor {
     try {
       switch (request.getOperationCase()) {
         case GET_STATUS ->
-            sendResponse(requestId, clock.issueToken().addFields(service.createStatus()));
+            sink.addEncoded(requestId, clock.issueToken(), (token, output) -> {
+ token.encodeFields(output);
+ service.encodeStatus(request.getGetStatus().getCached(), output);
+});
         case READ_LOG,
             GET_POLICY,
             MOVE_LEADER,

@@ -1,5 +1,7 @@
 package io.sunlog.server.service;
 
+import io.sunlog.server.monitoring.StatusCache;
+import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -43,6 +45,7 @@ public final class RequestService implements ApiService {
 
   private final RequestTranslator requests;
   private final StatusTranslator statuses;
+  private final StatusCache statusCache = new StatusCache(this::translateStatus);
   private final byte[] overloadedResponse;
   private final ChangeTranslator changes;
 
@@ -156,8 +159,15 @@ public final class RequestService implements ApiService {
     return response;
   }
 
-  Response.Builder createStatus() {
-    ReplicaStatus status = node.getStatus();
+  void encodeStatus(boolean cached, ProtoOutput output) {
+    if (cached) {
+      statusCache.encodeResponse(node.getStatus(), output);
+    } else {
+      output.writeFields(translateStatus(node.getStatus()).build());
+    }
+  }
+
+  private Response.Builder translateStatus(ReplicaStatus status) {
     Response.Builder response = statuses.translateStatus(status);
     response.getStatusBuilder().setFeed(feedMonitor.createStatus(status));
     return response;
