@@ -1,12 +1,12 @@
 package io.sunlog.client;
 
-import io.sunlog.api.v1.GetStatusRequest;
 import com.google.protobuf.Empty;
 import io.sunlog.api.v1.AnnounceSaleRequest;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.ExplainControllerRequest;
 import io.sunlog.api.v1.Explanation;
 import io.sunlog.api.v1.GetPolicyRequest;
+import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.MoveLeaderRequest;
 import io.sunlog.api.v1.PolicyResult;
 import io.sunlog.api.v1.RecoverRequest;
@@ -27,7 +27,8 @@ import java.util.function.Function;
 
 /** The status and operations calls. */
 public final class Admin {
-  private static final Request GET_STATUS = Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
+  private static final Request GET_STATUS =
+      Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()).build();
 
   private final SunlogClient client;
 

@@ -17,7 +17,8 @@ record ConnectionFactory(
     EventLoopGroup group,
     EventLoop loop,
     @Nullable Credentials credentials,
-    boolean clockTokensEnabled, boolean connectionRotationEnabled) {
+    boolean clockTokensEnabled,
+    boolean connectionRotationEnabled) {
 
   /** Returns the number of links to a replica. An HTTP link is a whole pool. */
   int getLinkCount(Endpoint endpoint) {
@@ -35,7 +36,8 @@ record ConnectionFactory(
               host,
               port,
               credentials,
-              connectionLimits.applyAsInt(endpoint), connectionRotationEnabled,
+              connectionLimits.applyAsInt(endpoint),
+              connectionRotationEnabled,
               group,
               loop,
               listener);

@@ -24,7 +24,9 @@ final class Gateway {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gateway.class);
   private static final int PROBE_LINK_INDEX = 0;
 
-  /** More idle links share the probes of this many, which would otherwise outnumber the requests. */
+  /**
+   * More idle links share the probes of this many, which would otherwise outnumber the requests.
+   */
   private static final int MAX_IDLE_PROBED_LINKS = 16;
 
   /** Above the interval of a busy link's probes, so that a fast upload opens no connection. */
@@ -242,7 +244,8 @@ final class Gateway {
         || hasBacklog()) {
       return;
     }
-    long idleNanos = elapsedNanos * MAX_IDLE_PROBED_LINKS / Math.max(links.length, MAX_IDLE_PROBED_LINKS);
+    long idleNanos =
+        elapsedNanos * MAX_IDLE_PROBED_LINKS / Math.max(links.length, MAX_IDLE_PROBED_LINKS);
     for (int index = PROBE_LINK_INDEX + 1; index < links.length; index++) {
       Link link = links[index];
       if (link != null) {

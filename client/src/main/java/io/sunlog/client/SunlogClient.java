@@ -69,7 +69,8 @@ public final class SunlogClient implements AutoCloseable {
             group,
             loop,
             credentials,
-            options.areClockTokensEnabled(), options.isConnectionRotationEnabled());
+            options.areClockTokensEnabled(),
+            options.isConnectionRotationEnabled());
     dispatcher = new Dispatcher(options, factory);
     terminationListener = termination -> dispatcher.endCalls();
     loop.terminationFuture().addListener(terminationListener);

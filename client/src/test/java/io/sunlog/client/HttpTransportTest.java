@@ -83,7 +83,7 @@ class HttpTransportTest extends ClientFixture {
     String request = (http.getRequestMethod() + " " + http.getRequestURI() + " " + body).strip();
     Exchange exchange = new Exchange(request, http);
     switch (request) {
-      case "GET /v1/status" -> {
+      case "GET /v1/status", "GET /v1/status?cached=true" -> {
         probes.add(exchange);
         exchange.respondWith(
             200,

@@ -31,7 +31,8 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
       int clientCount,
       int firstShardNumber,
       int shardCount,
-      int connectionsPerReplica, boolean rotatesConnections) {
+      int connectionsPerReplica,
+      boolean rotatesConnections) {
     long countSockets() {
       return (long) shardCount * route.gatewayCount() * connectionsPerReplica;
     }
@@ -90,7 +91,14 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
       if (route != null) {
         int perReplica = getConnectionsPerReplica(route, shardCount, regions.size());
         divided.add(
-            new RegionClients(region, route, clientCount, shardNumber, shardCount, perReplica, connectionCount > 0));
+            new RegionClients(
+                region,
+                route,
+                clientCount,
+                shardNumber,
+                shardCount,
+                perReplica,
+                connectionCount > 0));
       }
       shardNumber += shardCount;
     }

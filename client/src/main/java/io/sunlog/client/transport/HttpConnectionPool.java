@@ -68,7 +68,7 @@ public final class HttpConnectionPool implements Connection {
       int port,
       @Nullable Credentials credentials,
       int maxSocketCount,
- boolean rotating,
+      boolean rotating,
       EventLoopGroup group,
       EventLoop loop,
       Listener listener) {
@@ -76,7 +76,7 @@ public final class HttpConnectionPool implements Connection {
     this.port = port;
     this.credentials = credentials;
     this.maxSocketCount = maxSocketCount;
- this.rotating = rotating;
+    this.rotating = rotating;
     this.group = group;
     this.loop = loop;
     this.listener = listener;

@@ -74,7 +74,8 @@ class HttpConnectionPoolTest implements Connection.Listener {
     try (var server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       server.setSoTimeout(10_000);
       String host = server.getInetAddress().getHostAddress();
-      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 2, false, group, loop, this);
+      var pool =
+          new HttpConnectionPool(host, server.getLocalPort(), null, 2, false, group, loop, this);
       sendRequest(pool, 1);
       try (Socket abandoned = server.accept()) {
         assertNextRequest(abandoned, 1);
@@ -100,7 +101,8 @@ class HttpConnectionPoolTest implements Connection.Listener {
   void reusesTheSocketOfAnAbandonedRequestThatIsAnsweredLate() throws Exception {
     try (var server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       String host = server.getInetAddress().getHostAddress();
-      var pool = new HttpConnectionPool(host, server.getLocalPort(), null, 1, false, group, loop, this);
+      var pool =
+          new HttpConnectionPool(host, server.getLocalPort(), null, 1, false, group, loop, this);
       sendRequest(pool, 1);
       try (Socket socket = server.accept()) {
         assertNextRequest(socket, 1);

@@ -70,7 +70,9 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     handler.decoder().frameListener(this);
     client.meterDecoder(handler);
     Channel channel = client.getChannel();
-    channel.pipeline().addBefore(channel.pipeline().context(handler).name(), null, new FlushFilter());
+    channel
+        .pipeline()
+        .addBefore(channel.pipeline().context(handler).name(), null, new FlushFilter());
     channel.config().setAllocator(new FrameAllocator(channel.alloc()));
     channel
         .pipeline()
@@ -187,7 +189,9 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     }
   }
 
-  /** Drops a flush without output. Netty makes one after each read, and it enters the TLS engine. */
+  /**
+   * Drops a flush without output. Netty makes one after each read, and it enters the TLS engine.
+   */
   private static final class FlushFilter extends ChannelOutboundHandlerAdapter {
     private boolean hasOutput = true;
 

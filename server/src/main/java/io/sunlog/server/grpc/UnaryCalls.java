@@ -1,11 +1,7 @@
 package io.sunlog.server.grpc;
 
-import java.nio.ByteBuffer;
-import java.util.function.BiConsumer;
-import io.netty.channel.ChannelFuture;
 import io.grpc.Status;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -25,8 +21,10 @@ import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.translation.InvalidRequestException;
 import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.server.translation.Responses;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +80,11 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
   @Nullable UnaryCall startCall(Http2Stream stream, UnaryMethod method, Http2Headers headers) {
     MemoryAccount account = client.getAccount();
     if (!account.hasCallCapacity()) {
-      var _ = sendResponse(stream, recordRefusal(MemoryAccount.REFUSAL_MESSAGE), (refusal, output) -> output.writeFields(refusal));
+      var _ =
+          sendResponse(
+              stream,
+              recordRefusal(MemoryAccount.REFUSAL_MESSAGE),
+              (refusal, output) -> output.writeFields(refusal));
       return null;
     }
     Caller caller;
@@ -170,22 +172,30 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     Http2Headers headers = UnaryHeaders.encodeFailure(status);
     stream.headersSent(false);
     ChannelFuture written =
-        handler.encoder().frameWriter().writeHeaders(context, stream.id(), headers, 0, true, context.newPromise());
+        handler
+            .encoder()
+            .frameWriter()
+            .writeHeaders(context, stream.id(), headers, 0, true, context.newPromise());
     closeStream(handler, context, stream, written);
     flushTask.scheduleTask();
   }
 
   /** Records the last frame of {@code stream}, and stops any input (RFC 9113, section 8.1). */
   static void closeStream(
-      Http2ConnectionHandler handler, ChannelHandlerContext context, Http2Stream stream, ChannelFuture written) {
+      Http2ConnectionHandler handler,
+      ChannelHandlerContext context,
+      Http2Stream stream,
+      ChannelFuture written) {
     if (stream.state().remoteSideOpen()) {
-      written.addListener(_ -> context.executor().execute(() -> stopInput(handler, context, stream)));
+      written.addListener(
+          _ -> context.executor().execute(() -> stopInput(handler, context, stream)));
     }
     // A stream that closed during its own write would disturb the flow controller.
     written.addListener(_ -> handler.closeStreamLocal(stream, written));
   }
 
-  private static void stopInput(Http2ConnectionHandler handler, ChannelHandlerContext context, Http2Stream stream) {
+  private static void stopInput(
+      Http2ConnectionHandler handler, ChannelHandlerContext context, Http2Stream stream) {
     if (stream.state() != Http2Stream.State.CLOSED) {
       handler.resetStream(context, stream.id(), Http2Error.NO_ERROR.code(), context.newPromise());
       context.flush();

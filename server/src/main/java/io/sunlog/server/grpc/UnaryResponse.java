@@ -56,7 +56,9 @@ final class UnaryResponse implements FlowControlled {
         context
             .alloc()
             .ioBuffer(
-                HEADER_FRAMES_CAPACITY + frameCount * Http2CodecUtil.FRAME_HEADER_LENGTH + sliceBytes);
+                HEADER_FRAMES_CAPACITY
+                    + frameCount * Http2CodecUtil.FRAME_HEADER_LENGTH
+                    + sliceBytes);
     try {
       if (offset == 0) {
         writeHeaders(UnaryHeaders.RESPONSE_HEADERS, false, output);
@@ -75,7 +77,10 @@ final class UnaryResponse implements FlowControlled {
       // The client takes no header list of this size. The compression state is now unknown.
       output.release();
       handler.onError(
-          context, true, Http2Exception.connectionError(Http2Error.INTERNAL_ERROR, refused, "cannot encode headers"));
+          context,
+          true,
+          Http2Exception.connectionError(
+              Http2Error.INTERNAL_ERROR, refused, "cannot encode headers"));
       throw new IllegalStateException(refused);
     }
     ChannelFuture written = context.write(output);

@@ -1,8 +1,8 @@
 package io.sunlog.server.http;
 
-import io.sunlog.server.security.Authenticator;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.sunlog.server.security.Authenticator;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.translation.InvalidRequestException;
@@ -17,7 +17,8 @@ record HttpAccessControl(ClientSecurity security, BrowserGuard browserGuard, Cor
    * @param resource what the request asks for; null for the API and for an unknown path
    * @throws InvalidRequestException if the request is refused
    */
-  @Nullable Caller admitRequest(HttpRequest head, @Nullable HttpResource resource, Authenticator authenticator) {
+  @Nullable Caller admitRequest(
+      HttpRequest head, @Nullable HttpResource resource, Authenticator authenticator) {
     if (!security.isEnabled()) {
       browserGuard.checkRequest(head);
     }

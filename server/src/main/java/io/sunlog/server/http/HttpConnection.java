@@ -1,6 +1,5 @@
 package io.sunlog.server.http;
 
-import io.sunlog.server.security.Authenticator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -21,6 +20,7 @@ import io.sunlog.inventory.Limits;
 import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.security.Authenticator;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
 import io.sunlog.server.service.ApiService;
@@ -458,7 +458,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     exchange.contentCharge.setBytes(0);
     try {
       if (exchange.caller != null && exchange.caller.isRevoked()) {
-        exchange.caller = accessControl.admitRequest(exchange.head, exchange.resource, authenticator);
+        exchange.caller =
+            accessControl.admitRequest(exchange.head, exchange.resource, authenticator);
       }
       if (accessControl.cors().isPreflight(exchange.head)) {
         exchange.setResponse(Cors.createPreflightResponse());

@@ -1,9 +1,5 @@
 package io.sunlog.server.http;
 
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -15,6 +11,10 @@ import io.sunlog.inventory.Limits;
 import io.sunlog.server.translation.InvalidRequestException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Maps a method, a URL and a body to a {@link Request}. */
 final class HttpRoutes {
@@ -93,16 +93,23 @@ final class HttpRoutes {
   /** A route with the field that each segment sets, or null for a literal segment. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record IndexedRoute(
-      HttpMethod method, String[] segments, @Nullable FieldDescriptor[] pathFields, FieldDescriptor operation) {
+      HttpMethod method,
+      String[] segments,
+      @Nullable FieldDescriptor[] pathFields,
+      FieldDescriptor operation) {
     static IndexedRoute indexRoute(Route route) {
       @Nullable FieldDescriptor[] fields = new FieldDescriptor[route.segments().size()];
       for (int i = 0; i < fields.length; i++) {
         String segment = route.segments().get(i);
         if (segment.startsWith(":")) {
-          fields[i] = Objects.requireNonNull(route.operation().getMessageType().findFieldByName(segment.substring(1)), segment);
+          fields[i] =
+              Objects.requireNonNull(
+                  route.operation().getMessageType().findFieldByName(segment.substring(1)),
+                  segment);
         }
       }
-      return new IndexedRoute(route.method(), route.segments().toArray(String[]::new), fields, route.operation());
+      return new IndexedRoute(
+          route.method(), route.segments().toArray(String[]::new), fields, route.operation());
     }
 
     /** {@code path} has as many segments as this route. */
@@ -117,7 +124,9 @@ final class HttpRoutes {
   }
 
   private static final Map<Integer, List<IndexedRoute>> ROUTES_BY_LENGTH =
-      ROUTES.stream().map(IndexedRoute::indexRoute).collect(Collectors.groupingBy(route -> route.segments().length));
+      ROUTES.stream()
+          .map(IndexedRoute::indexRoute)
+          .collect(Collectors.groupingBy(route -> route.segments().length));
 
   private HttpRoutes() {}
 
@@ -166,8 +175,8 @@ final class HttpRoutes {
   /** Refuses malformed {@code bytes}, since a replacement character would name another buyer. */
   private static String decodeUtf8(String bytes, QueryStringDecoder url) {
     if (CharMatcher.ascii().matchesAllOf(bytes)) {
- return bytes;
-}
+      return bytes;
+    }
     ByteString encoded = ByteString.copyFrom(bytes, StandardCharsets.ISO_8859_1);
     if (!encoded.isValidUtf8()) {
       throw new IllegalArgumentException(
@@ -193,7 +202,10 @@ final class HttpRoutes {
   /** Returns the methods that {@code rawPath} takes; none if it is not a path of the API. */
   static List<HttpMethod> findMethods(String rawPath) {
     String[] path = rawPath.split("/", -1);
-    return findCandidates(path).stream().filter(route -> route.matchesPath(path)).map(IndexedRoute::method).toList();
+    return findCandidates(path).stream()
+        .filter(route -> route.matchesPath(path))
+        .map(IndexedRoute::method)
+        .toList();
   }
 
   private static Route createRoute(String pattern, int operationNumber) {

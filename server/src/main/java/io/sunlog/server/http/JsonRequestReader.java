@@ -72,7 +72,8 @@ public final class JsonRequestReader {
     readParameter(findField(name, message), text, alreadySet, message);
   }
 
-  static void readParameter(FieldDescriptor field, String text, boolean alreadySet, Message.Builder message) {
+  static void readParameter(
+      FieldDescriptor field, String text, boolean alreadySet, Message.Builder message) {
     String name = field.getName();
     JsonNode node = MAPPER.getNodeFactory().textNode(text);
     if (field.getJavaType() == FieldDescriptor.JavaType.BOOLEAN) {

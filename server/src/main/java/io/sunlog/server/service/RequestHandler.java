@@ -172,10 +172,13 @@ public final class RequestHandler implements RequestExecutor {
     try {
       switch (request.getOperationCase()) {
         case GET_STATUS ->
-            sink.addEncoded(requestId, clock.issueToken(), (token, output) -> {
- token.encodeFields(output);
- service.encodeStatus(request.getGetStatus().getCached(), output);
-});
+            sink.addEncoded(
+                requestId,
+                clock.issueToken(),
+                (token, output) -> {
+                  token.encodeFields(output);
+                  service.encodeStatus(request.getGetStatus().getCached(), output);
+                });
         case READ_LOG,
             GET_POLICY,
             MOVE_LEADER,

@@ -1,7 +1,5 @@
 package io.sunlog.server.service;
 
-import io.sunlog.server.monitoring.StatusCache;
-import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -14,6 +12,7 @@ import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.monitoring.FeedMonitor;
 import io.sunlog.server.monitoring.HealthChecks;
+import io.sunlog.server.monitoring.StatusCache;
 import io.sunlog.server.monitoring.StatusTranslator;
 import io.sunlog.server.monitoring.TrafficHistory;
 import io.sunlog.server.network.ClientNetwork;
@@ -22,6 +21,7 @@ import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.ChangeTranslator;
 import io.sunlog.server.translation.ClientIdCodec;
 import io.sunlog.server.translation.ExplanationTranslator;
+import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.server.translation.RequestTranslator;
 import java.time.Instant;
 import java.util.Map;
