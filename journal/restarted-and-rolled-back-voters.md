@@ -1,7 +1,7 @@
 # Outages of restarted and rolled-back voters that no design can end
 
 Each argument gives two runs that the running replicas cannot distinguish. Writes must resume in the first, and the same steps lose an acknowledged sale in the second.
-[A review](independent-test-faults.md#impossibility-arguments) accepts the arguments for HANG-35 and HANG-49, and rejects those for HANG-87 and HANG-90.
+[A review](independent-test-faults.md#impossibility-arguments) accepts the arguments for HANG-35 and HANG-49, and rejects those for HANG-87 and HANG-90. [A later entry](last-outage-rows.md) takes those up again, with HANG-55 and HANG-56.
 
 ## A restarted voter waits for a slow holder (HANG-35, HANG-49, HANG-87, HANG-90)
 

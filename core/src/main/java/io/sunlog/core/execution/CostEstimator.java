@@ -16,7 +16,10 @@ public final class CostEstimator {
   /** The cost of a command on a host that measures none. */
   private static final long MIN_COMMAND_NANOS = 1000;
 
-  /** Each executed command covers this many further ones, up to {@link #FAST_GROWTH_LIMIT}. */
+  /**
+   * Once the covered commands are used up, each executed one covers this many further ones, up to
+   * {@link #FAST_GROWTH_LIMIT}.
+   */
   private static final int FAST_GROWTH_FACTOR = 12;
 
   private static final int FAST_GROWTH_LIMIT = 3072;
@@ -91,11 +94,8 @@ public final class CostEstimator {
       measurement.meanNanos =
           (long)
               (Math.max(0, measurement.nanos - PAUSE_ALLOWANCE_NANOS) / measurement.commandCount);
-      double fastCount =
-          Math.clamp(
-              (FAST_GROWTH_LIMIT - measurement.coveredCount) / FAST_GROWTH_FACTOR,
-              0,
-              (double) count);
+      long fastCount =
+          measurement.coveredCount < 1 ? Math.min(count, FAST_GROWTH_LIMIT / FAST_GROWTH_FACTOR) : 0;
       measurement.coveredCount +=
           FAST_GROWTH_FACTOR * fastCount + SLOW_GROWTH_FACTOR * (count - fastCount);
     }

@@ -15,7 +15,6 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.support.Timeouts;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts of commands of two bytes, which are costly unless their second byte is 0. */
 final class AppendWindowTest {
@@ -112,7 +111,6 @@ final class AppendWindowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-30", withExceptions = AssertionError.class)
   void costlyCommandsAfterAFewCheapOnesAreAppliedWithinTenSeconds() {
     costlyCommandNanos = 60 * Timeouts.MILLISECOND;
     for (int count = 0; count < 100; count++) {
