@@ -50,6 +50,10 @@ In the simulator that takes 5.4 s, and 2.8 to 4.0 s from the leader. Up to 2 s o
 
 ## Unknown outcomes after a quorum outage
 
-[A run](independent-test-faults.md) had 65 unknown outcomes after 6 s without a quorum, although its clients wait for 15 s. Its history was not kept, so this comes from the code and the run's counts.
-After 5 s without a leader, a gateway keeps about 1,500 requests and refused the rest as `overloaded`. Tokyo's clients had about 2,000 calls pending. The Java client retries that reason only within a budget of 4 s of its load, and then gives up.
-The refusal now says `no_leader`, which takes no budget and is retried at other replicas. That run was not repeated.
+[A run](independent-test-faults.md) had 65 unknown outcomes in Tokyo after 6.7 s without a leader, although its clients wait for 15 s. Its history was not kept.
+In the simulator with that fault and rate, the first write timeouts count as congestion, and Tokyo's gateways refuse about 700 attempts as `overloaded` in the last 1.2 s.
+The Java client retries that reason only within a budget of 0.2 retries for each call of the last 20 s, and then gives up.
+After 1 s without a leader a refusal now says `no_leader`, which takes no budget and is retried at other replicas.
+
+- The first guess was the fixed limit after 5 s without a leader, and the first fix covered only that. Tokyo's leader steps down 2 s after the cut, so that limit was never reached.
+- One run on real processes with a cut of 6 s had no unknown outcome, before or after that first fix. So the exhausted budget is inferred, not observed.

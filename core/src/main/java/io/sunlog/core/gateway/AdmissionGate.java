@@ -34,7 +34,7 @@ final class AdmissionGate {
   private final int maxCount;
   private final long maxBytes;
   private volatile long maxWork = Long.MAX_VALUE;
-  private volatile boolean outage;
+  private volatile boolean leaderless;
   private volatile long reserveWork;
   private volatile int scanCount = SCANS_PER_PERIOD;
   private volatile int pendingCount;
@@ -113,14 +113,14 @@ final class AdmissionGate {
     return (double) pendingWriteWork / Math.max(1, getPendingWork());
   }
 
-  /** {@code newOutage} is whether a long lack of a leader has set {@code newMaxWork}. */
-  void setMaxWork(long newMaxWork, boolean newOutage) {
-    outage = newOutage;
+  /** {@code newLeaderless} is whether refusals are due to the lack of a leader. */
+  void setMaxWork(long newMaxWork, boolean newLeaderless) {
+    leaderless = newLeaderless;
     maxWork = newMaxWork;
   }
 
-  boolean isOutage() {
-    return outage;
+  boolean isLeaderless() {
+    return leaderless;
   }
 
   /** Starts a scan interval, which has a reserve if it is {@code available}. */

@@ -57,6 +57,9 @@ final class OverloadDetector {
   /** Keeps the target below the request timeout, as a queue at the disks raises their time. */
   private static final long MAX_SYNC_NANOS = Timeouts.DISK_STALL_TIMEOUT_NANOS;
 
+  /** Until then a refusal says overloaded, as an overload may have caused the election. */
+  private static final long MAX_FAILOVER_NANOS = 1000 * Timeouts.MILLISECOND;
+
   private record Sample(long nanos, long completedWork, long pendingWork) {}
 
   private final ReplicaContext context;
@@ -140,7 +143,7 @@ final class OverloadDetector {
     if (leaderReachable) {
       sinceLeaderReachable.restart();
     }
-    gate.setMaxWork(isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE), isOutage());
+    gate.setMaxWork(isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE), sinceLeaderReachable.hasElapsed(MAX_FAILOVER_NANOS));
   }
 
   private boolean isOutage() {

@@ -56,7 +56,7 @@ public final class RequestChannel {
     scheduleFlush();
     if (intake.gate.hasRoom(openCount, openBytes)
         || (write && intake.gate.hasReserve())
-        || intake.gate.isOutage()) {
+        || intake.gate.isLeaderless()) {
       return true;
     }
     recordRefusal(write, OVERLOADED);
@@ -95,7 +95,7 @@ public final class RequestChannel {
       }
     } else if (!admitRequest(request)) {
       // A client retries an overloaded replica only within its budget, and leaves it for no other.
-      Outcome.Unknown refusal = intake.gate.isOutage() ? NO_LEADER : OVERLOADED;
+      Outcome.Unknown refusal = intake.gate.isLeaderless() ? NO_LEADER : OVERLOADED;
       recordRefusal(request instanceof Request.Write, refusal);
       return refusal;
     }

@@ -184,6 +184,21 @@ class OverloadTest extends Scenario {
         });
   }
 
+  /** The first timeouts lower the limit. Clients retry overloaded only within a budget. */
+  @Test
+  void gatewayWithoutALeaderDoesNotCallItselfOverloaded() {
+    startCluster();
+    startRecordLoad(TOKYO_2, ofMillis(2), 60);
+    cluster.runFor(ofSeconds(1));
+
+    network.isolateReplicas(TOKYO_1, TOKYO_2, SEOUL);
+    cluster.runFor(ofMillis(6500));
+
+    assertThat(loadCalls.getLast().getOutcome())
+        .isEqualTo(new Outcome.Unknown(Outcome.Reason.NO_LEADER));
+    assertThat(loadCalls).noneMatch(OverloadTest::isShed);
+  }
+
   @Test
   void gatewayAdmitsItsUsualLoadAsSoonAsLongOutageEnds() {
     startCluster();
