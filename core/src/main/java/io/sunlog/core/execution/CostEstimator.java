@@ -95,7 +95,9 @@ public final class CostEstimator {
           (long)
               (Math.max(0, measurement.nanos - PAUSE_ALLOWANCE_NANOS) / measurement.commandCount);
       long fastCount =
-          measurement.coveredCount < 1 ? Math.min(count, FAST_GROWTH_LIMIT / FAST_GROWTH_FACTOR) : 0;
+          measurement.coveredCount < 1
+              ? Math.min(count, FAST_GROWTH_LIMIT / FAST_GROWTH_FACTOR)
+              : 0;
       measurement.coveredCount +=
           FAST_GROWTH_FACTOR * fastCount + SLOW_GROWTH_FACTOR * (count - fastCount);
     }

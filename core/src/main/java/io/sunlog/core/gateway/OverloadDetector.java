@@ -143,7 +143,9 @@ final class OverloadDetector {
     if (leaderReachable) {
       sinceLeaderReachable.restart();
     }
-    gate.setMaxWork(isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE), sinceLeaderReachable.hasElapsed(MAX_FAILOVER_NANOS));
+    gate.setMaxWork(
+        isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE),
+        sinceLeaderReachable.hasElapsed(MAX_FAILOVER_NANOS));
   }
 
   private boolean isOutage() {

@@ -11,7 +11,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest extends Scenario {
-  private static final Outcome OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
+  private static final Outcome NO_LEADER = new Outcome.Unknown(Outcome.Reason.NO_LEADER);
 
   @Test
   void gatewayAdmitsClientsRetriesAsSoonAsPartitionHeals() {
@@ -22,7 +22,10 @@ class BacklogTest extends Scenario {
     // This load stands for the clients' retries.
     startReadLoad(9);
     cluster.runFor(ofSeconds(7));
-    assertThat(loadCalls).anyMatch(call -> call.isDone() && call.getOutcome().equals(OVERLOADED));
+    assertThat(loadCalls)
+        .anyMatch(
+            call ->
+                call.isDone() && call.getOutcome().equals(NO_LEADER) && call.getLatency().isZero());
 
     network.healAllLinks();
 

@@ -58,7 +58,7 @@ class BoundedStalenessTest extends Scenario {
     Call read = submitStaleRead(TOKYO_2, 60_000);
     cluster.runFor(ofMillis(5));
 
-    assertThat(waiting.getLast().getResponse().getReason()).isEqualTo("overloaded");
+    assertThat(waiting.getLast().getResponse().getReason()).isEqualTo("no_leader");
     assertThat(read.isOk()).isTrue();
     healAndCheckHistory();
   }
