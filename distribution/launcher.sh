@@ -116,7 +116,10 @@ launch_sunlog() {
     bench-merge | check | simulate) java_options+=(-XX:+UseParallelGC -XX:MaxRAMPercentage=50 "$huge_pages") ;;
     *)
       java_options+=(-XX:+UseSerialGC -XX:-UsePerfData)
-      if [[ " $* " =~ ^\ backup\ |\ --restore[\ =] ]]; then
+      if [[ " $* " =~ ^\ backup\ (.*\ )?--follow\  ]]; then
+        # It holds no state, and may share a replica's machine.
+        java_options+=(-Xms64m -Xmx768m)
+      elif [[ " $* " =~ ^\ backup\ |\ --restore[\ =] ]]; then
         java_options+=("$state_heap")
       fi
       # Only the C2 compiler uses the CPU's SHA-256 instructions, which verify a backup.

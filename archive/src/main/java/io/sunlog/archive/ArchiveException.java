@@ -1,8 +1,10 @@
 package io.sunlog.archive;
 
+import io.sunlog.node.StableApi;
 import java.io.IOException;
 
 /** A failure that a retry cannot end, such as a missing part or a second writer. */
+@StableApi
 public final class ArchiveException extends IOException {
   private static final long serialVersionUID = 1;
 

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +150,8 @@ public final class ArchiveReader {
       return header.getLastIndex();
     }
     long timeMillis = time.isBefore(Instant.EPOCH) ? -1 : time.toEpochMilli();
-    Segment segment = archive.readSegment(findFirstLaterSegment(timeMillis));
+    Segment segment =
+        archive.readSegment(findFirstLaterSegment(each -> each.getLastEntryMillis() <= timeMillis));
     List<AppliedEntry> records = segment.records();
     for (int slot = 0; slot < records.size(); slot++) {
       if (records.get(slot).entry().getWallTimeMillis() > timeMillis) {
@@ -211,6 +213,14 @@ public final class ArchiveReader {
     var _ = requirePlan(index);
   }
 
+  Archive getArchive() {
+    return archive;
+  }
+
+  SegmentHeader getHeader() {
+    return header;
+  }
+
   private Replayer.Plan requirePlan(long index) throws ArchiveException {
     Replayer.Plan plan = planReplay(index);
     if (plan == null) {
@@ -259,9 +269,10 @@ public final class ArchiveReader {
   }
 
   /**
-   * Finds the first segment with a later entry. It passes damaged ones that the result cannot be.
+   * Finds the first segment that is not {@code isEarlier}, or the last. It passes damaged ones that
+   * the result cannot be.
    */
-  private long findFirstLaterSegment(long timeMillis) throws IOException {
+  long findFirstLaterSegment(Predicate<SegmentHeader> isEarlier) throws IOException {
     long low = header.timelines().getFirst().firstSegment();
     long high = header.number();
     while (low < high) {
@@ -271,7 +282,7 @@ public final class ArchiveReader {
       for (; probed == null && probe < Math.min(high, middle + MAX_PROBE_COUNT); probe++) {
         probed = findHeader(probe);
       }
-      if (probed != null && probed.getLastEntryMillis() <= timeMillis) {
+      if (probed != null && isEarlier.test(probed)) {
         low = probe;
       } else {
         high = middle;

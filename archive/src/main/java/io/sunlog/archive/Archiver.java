@@ -69,6 +69,7 @@ public final class Archiver implements AutoCloseable {
   private final List<Thread> threads;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable BaseId lastBase;
+  private volatile long lastBaseNanos;
   private volatile boolean stopping;
 
   private Archiver(Archive archive, ArchiveSource source, Options options) throws IOException {
@@ -78,13 +79,12 @@ public final class Archiver implements AutoCloseable {
     Archive.End end = archive.findEnd();
     SegmentHeader header = end == null ? null : end.header();
     writer = new SegmentWriter(archive, header);
-    long ageMillis =
-        header == null
-            ? 0
-            : System.currentTimeMillis()
-                - Math.max(header.completeMillis(), header.getLastEntryMillis());
-    follower = new FeedFollower(source, writer, Duration.ofMillis(Math.max(0, ageMillis)));
-    lastBase = end == null ? null : findUsableBase(end);
+    Duration age = header == null ? Duration.ZERO : measureAge(header.completeMillis());
+    follower = new FeedFollower(source, writer, age);
+    BaseId base = end == null ? null : findUsableBase(end);
+    lastBase = base;
+    lastBaseNanos =
+        System.nanoTime() - (base == null ? 0 : measureAge(base.wallTimeMillis()).toNanos());
     threads =
         List.of(
             createThread("sunlog-archive-feed", this::followFeed),
@@ -197,7 +197,9 @@ public final class Archiver implements AutoCloseable {
         long writtenBytes = writer.getWrittenBytes();
         if (isBaseDue() || writtenBytes >= dueBytes) {
           BaseWriter baseWriter = new BaseWriter(archive, writer);
-          lastBase = baseWriter.writeBase(source);
+          BaseId base = baseWriter.writeBase(source);
+          lastBaseNanos = System.nanoTime();
+          lastBase = base;
           dueBytes = writtenBytes + Math.max(MIN_BASE_INTERVAL_BYTES, baseWriter.getContentBytes());
           pruned = false;
         }
@@ -216,12 +218,9 @@ public final class Archiver implements AutoCloseable {
   }
 
   private boolean isBaseDue() {
-    BaseId base = findCurrentBase();
-    // Both times are from replicas' clocks.
-    return base == null
-        || Objects.requireNonNull(writer.findDurableHeader()).completeMillis()
-                - base.wallTimeMillis()
-            >= options.baseInterval().toMillis();
+    return findCurrentBase() == null
+        || Duration.ofNanos(System.nanoTime() - lastBaseNanos).compareTo(options.baseInterval())
+            >= 0;
   }
 
   /** A failure costs only space, and the next base repeats the work. */
@@ -240,6 +239,10 @@ public final class Archiver implements AutoCloseable {
     if (!stopping) {
       LOGGER.warn("{}: {}", summary, describeFailure(failure));
     }
+  }
+
+  private static Duration measureAge(long wallTimeMillis) {
+    return Duration.ofMillis(Math.max(0, System.currentTimeMillis() - wallTimeMillis));
   }
 
   private static String describeFailure(IOException failure) {

@@ -1,5 +1,6 @@
 package io.sunlog.archive;
 
+import io.sunlog.node.StableApi;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
  * @param segment no earlier segment has an entry after {@code index}
  * @param wallTimeMillis the source replica's clock at the capture
  */
+@StableApi
 public record BaseId(long segment, long index, long wallTimeMillis) {
   private static final Pattern NAME_PATTERN = Pattern.compile("(\\d{12})-(\\d{1,18})-(\\d{1,18})");
 

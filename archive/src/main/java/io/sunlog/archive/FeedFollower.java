@@ -88,7 +88,11 @@ final class FeedFollower {
   }
 
   private void handleCheckpoint(Checkpoint checkpoint, long checkpointNanos) throws IOException {
-    writer.markComplete(checkpoint.wallTimeMillis());
+    // One fast clock must neither extend the restorable times nor shorten the retention.
+    long ownTimeMillis =
+        System.currentTimeMillis()
+            - Duration.ofNanos(System.nanoTime() - checkpointNanos).toMillis();
+    writer.markComplete(Math.min(checkpoint.wallTimeMillis(), ownTimeMillis));
     boolean hasRecords = writer.hasUnwrittenRecords();
     Duration interval = hasRecords ? SEGMENT_INTERVAL : IDLE_SEGMENT_INTERVAL;
     if (!writer.hasWritten() || checkpointNanos - lastSegmentNanos >= interval.toNanos()) {

@@ -1,5 +1,6 @@
 package io.sunlog.archive;
 
+import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.StableApi;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.archive.ArchiveSender;
@@ -21,9 +22,9 @@ public final class NodeSource implements ArchiveSource {
 
   private final ArchiveSender sender;
 
-  /** {@code clusterId} and {@code factory} are those with which {@code node} was started. */
-  public NodeSource(SunlogNode node, String clusterId, StateMachineFactory factory) {
-    sender = new ArchiveSender(node, clusterId, factory);
+  /** {@code configuration} and {@code factory} are those with which {@code node} was started. */
+  public NodeSource(SunlogNode node, NodeConfiguration configuration, StateMachineFactory factory) {
+    sender = new ArchiveSender(node, configuration, factory);
   }
 
   @Override

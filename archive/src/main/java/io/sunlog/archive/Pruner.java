@@ -17,9 +17,7 @@ record Pruner(Archive archive, SegmentWriter writer) {
   /** Keeps the last base from before {@code retention}, and everything after it. */
   void pruneArchive(Duration retention) throws IOException {
     SegmentHeader header = Objects.requireNonNull(writer.findDurableHeader());
-    // Both this clock and a replica's must have passed the retention.
-    long cutoffMillis =
-        Math.min(System.currentTimeMillis(), header.completeMillis()) - retention.toMillis();
+    long cutoffMillis = header.completeMillis() - retention.toMillis();
     List<BaseId> bases = archive.listBases();
     List<BaseId> oldBases =
         bases.stream()

@@ -132,7 +132,7 @@ final class Replayer {
         }
         Segment segment = segments.takeResult();
         number++;
-        if (!segment.header().origin().equals(header.origin())) {
+        if (!segment.header().origin().hasSameOwner(header.origin())) {
           throw new ArchiveException(getLocation(number) + " belongs to another archive");
         }
         for (AppliedEntry record : segment.records()) {

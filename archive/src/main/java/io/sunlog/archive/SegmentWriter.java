@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +49,7 @@ final class SegmentWriter {
   private @Nullable Origin origin;
   private @Nullable Upload upload;
   private volatile @Nullable SegmentHeader durableHeader;
-  private volatile long writtenBytes;
+  private final AtomicLong writtenBytes = new AtomicLong();
 
   /** {@code header} is the archive's last, or null for a new archive. */
   SegmentWriter(Archive archive, @Nullable SegmentHeader header) {
@@ -77,7 +78,7 @@ final class SegmentWriter {
 
   /** Returns the uncompressed size of the records that this writer has stored, without blocking. */
   long getWrittenBytes() {
-    return writtenBytes;
+    return writtenBytes.get();
   }
 
   /** Returns the index of the last record, or 0. */
@@ -91,7 +92,7 @@ final class SegmentWriter {
 
   /** Throws unless the archive is new, or belongs to {@code streamOrigin}. */
   synchronized void verifyOrigin(Origin streamOrigin) throws ArchiveException {
-    if (origin != null && !origin.equals(streamOrigin)) {
+    if (origin != null && !origin.hasSameOwner(streamOrigin)) {
       throw new ArchiveException(
           ("%s is the archive of cluster \"%s\" (%s), but the replicas are of cluster \"%s\" (%s);"
                   + " a restored cluster needs a new archive")
@@ -136,7 +137,7 @@ final class SegmentWriter {
 
   /** Records that every write acknowledged before {@code wallTimeMillis} has been added. */
   synchronized void markComplete(long wallTimeMillis) {
-    completeMillis = Math.max(completeMillis, wallTimeMillis);
+    completeMillis = wallTimeMillis;
   }
 
   ArchiveException createDivergence(String evidence) {
@@ -195,7 +196,7 @@ final class SegmentWriter {
     }
     store.replaceObject(Archive.HEAD, ObjectCodec.encodeObject(header::writeTo));
     upload = null;
-    writtenBytes += records.size();
+    writtenBytes.addAndGet(records.size());
     records.reset();
     durableHeader = header;
   }

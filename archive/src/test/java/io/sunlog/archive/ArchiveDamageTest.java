@@ -99,6 +99,8 @@ final class ArchiveDamageTest {
           .hasMessageContaining(key);
       assertThatThrownBy(() -> SunlogNode.start(configuration, ListMachine.FACTORY))
           .hasMessageContaining("interrupted restore");
+      assertThatThrownBy(() -> new ArchiveFeed(reader).readRecords(INDEXES[0], _ -> true))
+          .hasMessageContaining(key);
       assertThatThrownBy(() -> reader.findIndex(TIMES[0])).hasMessageContaining(key);
 
       reader.restoreIndex(INDEXES[0], configuration, ListMachine.FACTORY);

@@ -8,13 +8,22 @@ import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.node.BackupFormat;
+import io.sunlog.node.archive.ArchiveStreams;
+import io.sunlog.node.archive.ChunkHash;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,6 +181,44 @@ final class ArchiverTest {
       }
     }
     assertThat(store.readObject(Archive.HEAD)).isEqualTo(head);
+  }
+
+  @Test
+  void fastReplicaClockExtendsNoRestorableTime() throws Exception {
+    long index = replica.executeCommand(new byte[1]);
+    writeRound(store, index);
+    SegmentHeader header = archive.readHead();
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    DataOutputStream output = new DataOutputStream(stream);
+    header.origin().writeTo(output);
+    LogEntry entry = LogEntry.create(index + 1, 1, 0, new Payload.NoOp(0));
+    BackupFormat.writeRecord(
+        output, new AppliedEntry(entry, AppliedEntry.Disposition.PROTOCOL, new byte[0]));
+    output.writeByte(BackupFormat.END_OF_FEED);
+    new ArchiveStreams.Checkpoint(index + 1, 0, tomorrow.toEpochMilli()).writeTo(output);
+    ArchiveSource source =
+        new ArchiveSource() {
+          @Override
+          public InputStream openFeed(long fromIndex) {
+            return new ByteArrayInputStream(stream.toByteArray());
+          }
+
+          @Override
+          public InputStream openBase(Set<ChunkHash> knownChunks) {
+            throw new UnsupportedOperationException();
+          }
+        };
+
+    assertThatThrownBy(
+            new FeedFollower(source, new SegmentWriter(archive, header), Duration.ZERO)
+                ::followStream)
+        .isInstanceOf(EOFException.class);
+
+    ArchiveReader reader = ArchiveReader.open(store);
+    assertThat(reader.getLastIndex()).isEqualTo(index + 1);
+    assertThatThrownBy(() -> reader.findIndex(tomorrow.minusSeconds(1)))
+        .hasMessageContaining("cannot restore the time");
   }
 
   @Test

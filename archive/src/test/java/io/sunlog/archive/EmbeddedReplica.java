@@ -16,7 +16,7 @@ import java.util.UUID;
 
 /** A cluster of one embedded replica of {@link ListMachine}. */
 final class EmbeddedReplica implements AutoCloseable {
-  private final String clusterId;
+  private final NodeConfiguration configuration;
   private final SunlogNode node;
   private final NodeSession session;
 
@@ -26,7 +26,7 @@ final class EmbeddedReplica implements AutoCloseable {
   }
 
   private EmbeddedReplica(NodeConfiguration configuration) throws IOException {
-    clusterId = configuration.clusterId();
+    this.configuration = configuration;
     SunlogNode.permitBootstrap(configuration);
     node = SunlogNode.start(configuration, ListMachine.FACTORY);
     session = new NodeSession(node, Duration.ofSeconds(60));
@@ -57,7 +57,7 @@ final class EmbeddedReplica implements AutoCloseable {
   }
 
   NodeSource createSource() {
-    return new NodeSource(node, clusterId, ListMachine.FACTORY);
+    return new NodeSource(node, configuration, ListMachine.FACTORY);
   }
 
   Archiver startArchiver(ObjectStore store) throws IOException {
@@ -69,7 +69,7 @@ final class EmbeddedReplica implements AutoCloseable {
    * thread.
    */
   void archiveFeed(SegmentWriter writer, long index) throws IOException {
-    writer.verifyOrigin(new Origin(clusterId, "list"));
+    writer.verifyOrigin(new Origin(configuration.clusterId(), "list", configuration.membership()));
     Conditions.waitUntil(() -> node.getLastFeedIndex() >= index);
     while (writer.getLastIndex() < index) {
       writer.addRecord(node.readFeed(writer.getLastIndex() + 1, 1, 1 << 20).records().getFirst());

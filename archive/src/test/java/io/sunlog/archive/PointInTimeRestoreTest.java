@@ -127,6 +127,15 @@ final class PointInTimeRestoreTest {
     assertThat(reader.listRanges()).hasSize(2);
     assertThat(reader.listRanges().getFirst().lostAfterIndex())
         .isBetween(history.get(keptCount - 1).getIndex(), lostHistory.get(keptCount).getIndex());
+    List<Long> archivedIndexes = new ArrayList<>();
+    new ArchiveFeed(reader)
+        .readRecords(
+            history.get(keptCount - 1).getIndex(),
+            record -> archivedIndexes.add(record.entry().getIndex()));
+    assertThat(archivedIndexes)
+        .isSorted()
+        .startsWith(history.get(keptCount - 1).getIndex())
+        .contains(lostHistory.getLast().getIndex(), index);
     // The base that followed the recovery is later, so this replays across the recovery.
     verifyRestore(history, keptCount + 15);
     assertThat(verifyRestore(lostHistory, keptCount + 15)).isGreaterThan(index);

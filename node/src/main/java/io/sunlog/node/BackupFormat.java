@@ -34,7 +34,8 @@ public final class BackupFormat {
 
   private BackupFormat() {}
 
-  static void writeMembership(DataOutputStream output, Membership membership) throws IOException {
+  public static void writeMembership(DataOutputStream output, Membership membership)
+      throws IOException {
     output.writeByte(membership.getReplicaCount());
     for (Membership.Member member : membership.members()) {
       output.writeUTF(member.id());
@@ -42,7 +43,7 @@ public final class BackupFormat {
     }
   }
 
-  static Membership readMembership(DataInputStream input) throws IOException {
+  public static Membership readMembership(DataInputStream input) throws IOException {
     List<Membership.Member> members = new ArrayList<>();
     for (int count = input.readUnsignedByte(); count > 0; count--) {
       members.add(new Membership.Member(input.readUTF(), input.readUTF()));

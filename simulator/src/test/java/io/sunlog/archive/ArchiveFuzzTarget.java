@@ -6,6 +6,7 @@ import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Digests;
 import io.sunlog.node.BackupFormat;
 import io.sunlog.node.archive.ArchiveStreams.Origin;
@@ -34,7 +35,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class ArchiveFuzzTarget implements FuzzTarget {
   private static final String LOCATION = "memory/";
-  private static final Origin ORIGIN = new Origin("cluster", "machine");
+  private static final Origin ORIGIN =
+      new Origin("cluster", "machine", new Membership(List.of(new Membership.Member("a-1", "a"))));
   private static final long RECOVERY_INDEX = 1L << 51;
 
   private final MemoryStore original = new MemoryStore(new ConcurrentSkipListMap<>());
@@ -159,6 +161,7 @@ public final class ArchiveFuzzTarget implements FuzzTarget {
       }
       reader.verifyIndex(reader.findIndex(Instant.ofEpochMilli(2500)));
       reader.verifyIndex(reader.findIndex(Instant.ofEpochMilli(3500)));
+      new ArchiveFeed(reader).readRecords(2, _ -> true);
       return problems.isEmpty();
     } catch (ArchiveException refusal) {
       assertThat(refusal).hasMessageContaining(LOCATION);

@@ -1,5 +1,6 @@
 package io.sunlog.archive.store;
 
+import io.sunlog.node.StableApi;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A file for each object, with mode 0600. The file system must have hard links. */
+@StableApi
 public final class DirectoryStore implements ObjectStore {
   private static final String TEMPORARY_DIRECTORY = "tmp";
 

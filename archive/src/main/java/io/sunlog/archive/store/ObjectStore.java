@@ -1,5 +1,6 @@
 package io.sunlog.archive.store;
 
+import io.sunlog.node.StableApi;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Objects whose keys are {@code NAME} or {@code DIRECTORY/NAME}. A write is atomic, and durable
  * when it returns. After an exception it may have taken effect. Every method is thread-safe.
  */
+@StableApi
 public interface ObjectStore extends AutoCloseable {
   /** A read ends after this many bytes, which no intact object has. */
   int MAX_OBJECT_BYTES = 128 << 20;

@@ -1,5 +1,6 @@
 package io.sunlog.archive.store;
 
+import io.sunlog.node.StableApi;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -78,6 +79,7 @@ public final class S3Store implements ObjectStore {
   }
 
   /** Opens {@code url} with the client of {@link #createClientBuilder}. */
+  @StableApi
   public static ObjectStore openStore(String url, @Nullable URI endpoint) throws IOException {
     return new S3Store(url, createClientBuilder(endpoint));
   }

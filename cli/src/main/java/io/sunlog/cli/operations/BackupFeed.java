@@ -1,6 +1,8 @@
 package io.sunlog.cli.operations;
 
 import io.sunlog.api.v1.LogEntry;
+import io.sunlog.archive.ArchiveFeed;
+import io.sunlog.archive.ArchiveReader;
 import io.sunlog.client.SunlogException;
 import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.model.log.AppliedEntry;
@@ -54,14 +56,37 @@ final class BackupFeed {
         fromIndex,
         record -> {
           advancePosition(record, image.lostIndexes());
-          stoppedByVisitor =
-              (key.isEmpty() || FeedTranslator.hasKey(record, key))
-                  && !visitor.test(translator.translateEntry(record));
-          return !stoppedByVisitor;
+          return visitEntry(record, translator, visitor);
         });
     if (!stoppedByVisitor && nextIndex <= image.index()) {
       throw createGapError(image.index() + 1, image.lostIndexes());
     }
+  }
+
+  /**
+   * As {@link #readEntries(Path, Predicate)}. The entries that a recovery has lost precede its
+   * entry.
+   */
+  void readEntries(ArchiveReader archive, Predicate<LogEntry> visitor) throws IOException {
+    ArchiveFeed feed = new ArchiveFeed(archive);
+    feed.verifyStateMachine(new InventoryFactory());
+    FeedTranslator translator = new FeedTranslator(archive.getClusterId(), feed.getMembership());
+    feed.readRecords(
+        fromIndex,
+        record -> {
+          nextIndex = Math.min(nextIndex, record.entry().getPreviousIndex() + 1);
+          advancePosition(record, IndexSet.EMPTY);
+          return visitEntry(record, translator, visitor);
+        });
+  }
+
+  /** Returns whether the read continues. */
+  private boolean visitEntry(
+      AppliedEntry record, FeedTranslator translator, Predicate<LogEntry> visitor) {
+    stoppedByVisitor =
+        (key.isEmpty() || FeedTranslator.hasKey(record, key))
+            && !visitor.test(translator.translateEntry(record));
+    return !stoppedByVisitor;
   }
 
   /** Returns the error for the gap from {@link #nextIndex} to before {@code endIndex}. */

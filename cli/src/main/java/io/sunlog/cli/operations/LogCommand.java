@@ -7,6 +7,8 @@ import io.sunlog.api.v1.AppendRecordRequest;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
+import io.sunlog.archive.ArchiveReader;
+import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.cli.remote.ProtoJson;
 import io.sunlog.cli.remote.RemoteOptions;
 import io.sunlog.cli.remote.TextTable;
@@ -68,10 +70,11 @@ public final class LogCommand implements Callable<Integer> {
 
   @Option(
       names = "--backup",
-      paramLabel = "FILE",
-      description = "Read the change feed of a backup file.")
-  private @Nullable Path backupFile;
+      paramLabel = "SOURCE",
+      description = "Read the change feed of a backup file or an archive.")
+  private @Nullable String backupSource;
 
+  @Mixin private StoreOptions stores = new StoreOptions();
   @Mixin private RemoteOptions remote = new RemoteOptions();
 
   private long printedEntryCount;
@@ -87,9 +90,10 @@ public final class LogCommand implements Callable<Integer> {
     if (!event.isEmpty() && !stream.isEmpty()) {
       throw remote.createUsageError("--stream excludes --event");
     }
+    stores.validateOptions(backupSource);
     try {
-      if (backupFile != null) {
-        printBackup(backupFile);
+      if (backupSource != null) {
+        printBackup(backupSource);
       } else if (dataDirectory != null) {
         inspectDirectory(dataDirectory);
       } else {
@@ -133,13 +137,20 @@ public final class LogCommand implements Callable<Integer> {
     return result.getIndex();
   }
 
-  private void printBackup(Path file) throws IOException {
+  private void printBackup(String source) throws IOException {
     if (follow || dataDirectory != null || remote.namesCluster()) {
       throw remote.createUsageError(
           "--backup excludes --follow, --data-directory, --dir and --endpoints");
     }
-    new BackupFeed(from, FeedKeys.getKey(createRequest()), this::warnOfTruncation)
-        .readEntries(file, this::printEntry);
+    BackupFeed feed =
+        new BackupFeed(from, FeedKeys.getKey(createRequest()), this::warnOfTruncation);
+    if (!StoreOptions.isArchive(source)) {
+      feed.readEntries(Path.of(source), this::printEntry);
+      return;
+    }
+    try (ObjectStore store = stores.openStore(source)) {
+      feed.readEntries(ArchiveReader.open(store), this::printEntry);
+    }
   }
 
   private void warnOfTruncation(long firstIndex) {

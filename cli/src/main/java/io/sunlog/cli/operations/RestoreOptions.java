@@ -56,10 +56,6 @@ public final class RestoreOptions {
 
   @Mixin private StoreOptions stores = new StoreOptions();
 
-  static boolean isArchive(String source) {
-    return StoreOptions.isUrl(source) || Files.isDirectory(Path.of(source));
-  }
-
   boolean hasMoment() {
     return toIndex != null || toTime != null;
   }
@@ -82,7 +78,7 @@ public final class RestoreOptions {
 
   /** Verifies a backup file, or finds the moment in an archive. It writes nothing. */
   public PreparedRestore prepareRestore(String source) throws IOException {
-    if (!isArchive(source)) {
+    if (!StoreOptions.isArchive(source)) {
       Backup backup = Backup.readFile(Path.of(source), new InventoryFactory());
       return configuration ->
           new Summary(

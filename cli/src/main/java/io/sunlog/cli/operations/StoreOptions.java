@@ -5,6 +5,7 @@ import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.archive.store.S3Store;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +28,10 @@ final class StoreOptions {
 
   static boolean isUrl(String location) {
     return location.matches("(?s)[A-Za-z0-9]+://.*");
+  }
+
+  static boolean isArchive(String location) {
+    return isUrl(location) || Files.isDirectory(Path.of(location));
   }
 
   /** {@code location} is null if the command has none. */

@@ -79,6 +79,11 @@ class ContinuousBackupTest {
 
     assertThat(Execution.executeCommand("restore", archive, "--verify").output())
         .contains("cluster  test", "range    ", "damage   none");
+    assertThat(
+            Execution.executeCommand("log", "--backup", archive, "--from=" + (keptIndex + 1))
+                .output())
+        .contains("undone")
+        .doesNotContain("kept");
     try (TestDeployment target = new TestDeployment(directory.resolve("target"), 1)) {
       target.executeInit(
           target.formatDocument().replace("cluster_id: test", "cluster_id: restored"));

@@ -7,6 +7,7 @@ import io.sunlog.node.BackupFormat;
 import io.sunlog.node.CapturedState;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.FeedUnavailableException;
+import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.archive.ArchiveStreams.BaseStart;
 import io.sunlog.node.archive.ArchiveStreams.Checkpoint;
@@ -43,9 +44,12 @@ public final class ArchiveSender {
   private final SunlogNode node;
   private final Origin origin;
 
-  public ArchiveSender(SunlogNode node, String clusterId, StateMachineFactory factory) {
+  public ArchiveSender(
+      SunlogNode node, NodeConfiguration configuration, StateMachineFactory factory) {
     this.node = node;
-    origin = new Origin(clusterId, factory.getStateMachineName());
+    origin =
+        new Origin(
+            configuration.clusterId(), factory.getStateMachineName(), configuration.membership());
   }
 
   /**

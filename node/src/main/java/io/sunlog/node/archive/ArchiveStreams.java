@@ -1,6 +1,8 @@
 package io.sunlog.node.archive;
 
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.node.BackupFormat;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -18,20 +20,30 @@ public final class ArchiveStreams {
 
   private ArchiveStreams() {}
 
-  /** The owner of the data. */
-  public record Origin(String clusterId, String stateMachineName) {
+  /** The owner of the data, and the replicas that its entries name. */
+  public record Origin(String clusterId, String stateMachineName, Membership membership) {
+    /** Ignores the membership, whose regions an operator can rename. */
+    public boolean hasSameOwner(Origin other) {
+      return clusterId.equals(other.clusterId) && stateMachineName.equals(other.stateMachineName);
+    }
+
     public void writeTo(DataOutputStream output) throws IOException {
       output.writeInt(MAGIC);
       output.writeInt(VERSION);
       output.writeUTF(clusterId);
       output.writeUTF(stateMachineName);
+      BackupFormat.writeMembership(output, membership);
     }
 
     public static Origin readFrom(DataInputStream input) throws IOException {
       if (input.readInt() != MAGIC || input.readInt() != VERSION) {
         throw new IOException("the data is from a release without archive format " + VERSION);
       }
-      return new Origin(input.readUTF(), input.readUTF());
+      try {
+        return new Origin(input.readUTF(), input.readUTF(), BackupFormat.readMembership(input));
+      } catch (IllegalArgumentException malformed) {
+        throw new IOException("the membership is malformed: " + malformed.getMessage(), malformed);
+      }
     }
   }
 
@@ -43,7 +55,7 @@ public final class ArchiveStreams {
    * @param wallTimeMillis that instant on the replica's wall clock
    */
   public record Checkpoint(long index, long elapsedNanos, long wallTimeMillis) {
-    void writeTo(DataOutputStream output) throws IOException {
+    public void writeTo(DataOutputStream output) throws IOException {
       output.writeLong(index);
       output.writeLong(elapsedNanos);
       output.writeLong(wallTimeMillis);

@@ -54,7 +54,7 @@ public final class BackupService {
   BackupService(SunlogNode node, NodeConfiguration configuration) {
     this.node = node;
     membership = configuration.membership();
-    archive = new ArchiveSender(node, configuration.clusterId(), new InventoryFactory());
+    archive = new ArchiveSender(node, configuration, new InventoryFactory());
     failures = new ServiceFailures(node);
   }
 
@@ -68,7 +68,7 @@ public final class BackupService {
         Thread.ofPlatform()
             .name("sunlog-backup")
             .daemon()
-            .start(() -> runTransfer(transfer, permits, subscriber));
+            .start(() -> runTransfer(transfer, request.hasArchiveFeedFrom(), permits, subscriber));
         return;
       }
       refusal =
@@ -108,7 +108,8 @@ public final class BackupService {
     };
   }
 
-  private void runTransfer(Transfer transfer, Semaphore permits, Receiver subscriber) {
+  private void runTransfer(
+      Transfer transfer, boolean endless, Semaphore permits, Receiver subscriber) {
     Response.Builder lastResponse;
     try {
       long index = transfer.writeContent();
@@ -118,7 +119,10 @@ public final class BackupService {
               .setIndex(index)
               .setBackupChunk(BackupChunk.newBuilder().setLast(true));
     } catch (IOException | CompletionException e) {
-      lastResponse = translateFailure(e);
+      lastResponse =
+          endless && e instanceof BackupOutput.DisconnectedException
+              ? Responses.createOk()
+              : translateFailure(e);
     } finally {
       permits.release();
     }
