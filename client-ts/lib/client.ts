@@ -75,11 +75,11 @@ export class SunlogClient {
       const result = await this.readLog(request);
       if (hasEnded()) return;
       const page = getOrThrow(result);
-      if (page.next_index !== request.from) {
-        request.from = page.next_index;
-        yield page;
-      }
-      if (request.from > page.index) await sleep(FEED_POLL_INTERVAL_MS);
+      const hasAdvanced = page.next_index !== request.from;
+      request.from = page.next_index;
+      const isIdle = !hasAdvanced || page.next_index > page.index;
+      if (hasAdvanced) yield page;
+      if (isIdle) await sleep(FEED_POLL_INTERVAL_MS);
     }
   }
 

@@ -16,6 +16,7 @@ export interface HttpRequest {
 
 /** Returns a deep copy. Throws for NaN and Infinity, which JSON would turn into an absent field. */
 export function copyFields(request: object): Fields {
+  if (typeof request !== 'object' || request === null) throw new TypeError(`the request must be an object, but is ${request}`);
   const json = JSON.stringify(request, (name, value: unknown) => {
     if (typeof value === 'bigint' || (typeof value === 'number' && !Number.isFinite(value))) {
       throw new TypeError(`${name} must be a finite number, but is the ${typeof value} ${value}`);

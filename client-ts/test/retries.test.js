@@ -104,6 +104,7 @@ test('a value that JSON or a URL would alter is invalid, and names its field', a
   assert.match((await client.listOrders({ event_id: 'gala', buyer: '\ud800' })).message, /^buyer must be a Unicode/);
   assert.match((await client.listOrders({ event_id: 'gala', buyer: null })).message, /^buyer .* null/);
   assert.match((await client.getEvent({})).message, /^event_id is required/);
+  assert.match((await client.appendRecord(null)).message, /^the request must be an object/);
   assert.deepEqual(server.requests, []);
   assert.throws(() => new SunlogClient({ endpoints: ['localhost:7001'] }), /'localhost:7001'/);
   assert.throws(() => new SunlogClient({ endpoints: [server.url], token: 'secret' }), /a token needs https/);

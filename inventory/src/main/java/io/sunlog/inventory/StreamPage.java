@@ -58,6 +58,12 @@ final class StreamPage implements Snapshot {
     return shrunk;
   }
 
+  StreamPage appendPage(StreamPage next) {
+    StreamPage merged = copyRange(0, names.length + next.names.length);
+    next.copyTo(0, merged, names.length);
+    return merged;
+  }
+
   StreamPage copyRange(int fromSlot, int toSlot) {
     return new StreamPage(
         Arrays.copyOfRange(names, fromSlot, toSlot),

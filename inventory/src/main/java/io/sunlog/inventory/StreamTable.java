@@ -40,6 +40,7 @@ final class StreamTable {
     if (append.deletesStream()) {
       if (lastIndex != 0) {
         replacePage(page, page.removeStream(append.stream()));
+        mergeSparsePages(append.stream());
         countStream(append.stream(), -1);
       }
       return new Result.Appended(0);
@@ -111,6 +112,27 @@ final class StreamTable {
       addPage(next.copyRange(count / 2, count));
     } else if (count > 0) {
       addPage(next);
+    }
+  }
+
+  /** Bounds the number of pages, each of which is a part of every snapshot. */
+  private void mergeSparsePages(String deletedName) {
+    StreamPage page = findPage(deletedName);
+    if (page.getCount() == 0) {
+      return;
+    }
+    Map.Entry<String, StreamPage> previous = pages.lowerEntry(page.getFirstName());
+    mergeWithNextPage(page);
+    if (previous != null) {
+      mergeWithNextPage(previous.getValue());
+    }
+  }
+
+  private void mergeWithNextPage(StreamPage page) {
+    Map.Entry<String, StreamPage> next = pages.higherEntry(page.getFirstName());
+    if (next != null && page.getCount() + next.getValue().getCount() <= MAX_PAGE_STREAMS / 2) {
+      pages.remove(next.getKey());
+      addPage(page.appendPage(next.getValue()));
     }
   }
 

@@ -63,6 +63,27 @@ class StreamTableTest {
   }
 
   @Test
+  void theSurvivorsOfManyDeletionsShareFewPages() {
+    StreamTable table = new StreamTable();
+    for (boolean deletes : new boolean[] {false, true}) {
+      for (int number = 100_000; number < 200_000; number++) {
+        if (!deletes || number % 200 != 0) {
+          table.appendRecord(
+              number, new AppendToStream("s" + number, null, deletes, new byte[0]), true);
+        }
+      }
+    }
+
+    assertThat(table.captureStreams().pages()).hasSizeLessThan(10);
+    assertThat(table.getModelledBytes()).isEqualTo(500 * 207);
+    for (int number = 100_000; number < 200_000; number += 200) {
+      assertThat(
+              table.appendRecord(1, new AppendToStream("s" + number, 0L, false, new byte[0]), true))
+          .isEqualTo(new IndexMismatch(number));
+    }
+  }
+
+  @Test
   void aCaptureIgnoresLaterAppends() {
     driver.applyCommand(createAppend("a", null));
     Snapshot capture = driver.machine.captureSnapshot();
