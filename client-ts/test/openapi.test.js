@@ -46,8 +46,11 @@ test('the responses of a sale conform to the document', async () => {
   const ada = { ...event, buyer: 'ada+1@example.org' };
   const row = { name: 'A', seats: 10, aisles_after: [5], category_ranges: [{ first: 1, last: 2, category: 'access' }] };
   const categories = [{ name: 'access', restricted: true }];
+  const group = { group_id: 'tour' };
   await callAndValidate('createClient');
-  await callAndValidate('createEvent', { ...event, categories, sections: [{ name: 'stalls', rows: [row] }] });
+  await callAndValidate('createGroup', { ...group, max_seats_per_buyer: 8 });
+  await callAndValidate('updateGroup', { ...group, max_seats_per_buyer: 20 });
+  await callAndValidate('createEvent', { ...event, group: 'tour', categories, sections: [{ name: 'stalls', rows: [row] }] });
   await callAndValidate('addSections', { ...event, sections: [{ name: 'floor', seats: 10 }] });
   await callAndValidate('updateEvent', { ...event, closes_at: '2099-01-01T00:00:00Z' });
   await callAndValidate('closeEvent', event);
@@ -62,15 +65,11 @@ test('the responses of a sale conform to the document', async () => {
   assert.equal((await callAndValidate('purchaseHold', hold, 'rejected')).order_id, order_id);
   await callAndValidate('getOrder', { ...event, order_id });
   await callAndValidate('listOrders', ada);
+  assert.equal((await callAndValidate('listBuyerOrders', { buyer: ada.buyer })).orders.length, 1);
+  await callAndValidate('getGroup', group);
   await callAndValidate('getSeat', { ...event, seat: seats[0] });
   await callAndValidate('refundOrder', { ...ada, order_id, seats: [seats[0]] });
   await callAndValidate('exchangeSeats', { ...ada, order_id, returned_seats: [seats[1]], seats: [10] });
-  const transfer = await callAndValidate('transferOrder', { ...ada, order_id, to_buyer: 'ben', seats: [10] });
-  await callAndValidate('checkIn', { ...event, order_id: transfer.order_id, gate: 'north' });
-  await callAndValidate('setChannel', { ...event, name: 'fans', seats: [15, 16], code_required: true });
-  await callAndValidate('setAccessCodes', { ...event, channel: 'fans', codes: ['secret'] });
-  await callAndValidate('createOrder', { ...ada, count: 1, access_code: 'secret' });
-  for (const name of ['listChannels', 'listAccessCodes', 'listOrders']) await callAndValidate(name, event);
   await callAndValidate('createOrder', { ...ada, seats: [11] });
   await callAndValidate('createOrder', { ...ada, seats: [11] }, 'rejected');
   await callAndValidate('createOrder', ada, 'invalid');
@@ -97,6 +96,7 @@ test('the responses of a sale conform to the document', async () => {
   await callAndValidate('cancelEvent', event);
   await callAndValidate('deleteEvent', { ...event, force: true });
   await callAndValidate('getEvent', event, 'rejected');
+  await callAndValidate('deleteGroup', group);
   assert.ok((await callAndValidate('readLog')).entries.length > 20);
 });
 

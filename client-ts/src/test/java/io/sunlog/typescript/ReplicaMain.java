@@ -4,6 +4,7 @@ import io.sunlog.node.NodeBuilder;
 import io.sunlog.server.ServerConfiguration;
 import io.sunlog.server.SunlogServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -27,8 +28,8 @@ final class ReplicaMain {
     SunlogServer.start(
         new ServerConfiguration(
             node.buildConfiguration(),
-            new InetSocketAddress(HOST, ports.get(0)),
-            new InetSocketAddress(HOST, ports.get(1))));
+            new InetSocketAddress(InetAddress.ofLiteral(HOST), ports.get(0)),
+            new InetSocketAddress(InetAddress.ofLiteral(HOST), ports.get(1))));
     System.in.readAllBytes();
     Runtime.getRuntime().halt(0);
   }

@@ -96,17 +96,16 @@ public final class Simulation {
   private static LivenessCheck runThroughResumption(
       SimulatedCluster cluster, RandomChoices choices, FaultProfile profile, boolean withLoad) {
     Workload workload = new Workload(cluster, choices.split());
-    if (profile == FaultProfile.STALE_READS) {
-      workload.addStaleReads();
-    } else if (profile == FaultProfile.SCHEDULED_SALES) {
-      workload.addScheduledSales();
-    } else if (profile == FaultProfile.STREAMS) {
-      workload.addStreams();
-    } else if (profile == FaultProfile.TRANSACTIONS) {
-      workload.addTransactions();
-    } else if (profile == FaultProfile.PRESALES) {
-      workload.addPresales();
-      workload.addTransactions();
+    switch (profile) {
+      case STALE_READS -> workload.addStaleReads();
+      case SCHEDULED_SALES -> workload.addScheduledSales();
+      case STREAMS -> workload.addStreams();
+      case TRANSACTIONS -> workload.addTransactions();
+      case PRESALES -> {
+        workload.addPresales();
+        workload.addTransactions();
+      }
+      default -> {}
     }
     FaultInjector faults = new FaultInjector(cluster, choices.split(), profile);
     if (choices.drawBoolean(0.85)) {
