@@ -312,7 +312,7 @@ final class Dispatcher {
       call.sequencer.recordCompletion(call, finalResponse);
     }
     if (readSharingEnabled) {
-      sharedReads.recordResponse(call, response, recentTimeNanos);
+      sharedReads.recordResponse(call, response);
     }
     notifyCaller(call, finalResponse);
     for (Call sharing : call.sharingCalls) {

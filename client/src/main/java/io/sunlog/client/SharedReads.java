@@ -27,11 +27,17 @@ final class SharedReads {
   private static final long INTERVAL_NANOS_PER_SECTION = 1000;
 
   private static final long MAX_INTERVAL_NANOS = MICROSECONDS.toNanos(4000);
+
+  /** Applies until the first answer, as a round trip's reads of a large event would all queue. */
+  private static final long INITIAL_INTERVAL_NANOS = MICROSECONDS.toNanos(2000);
+
   private static final int MAX_SERIES_COUNT = 256;
 
   /** The calls with one request. */
   private static final class Series {
-    long intervalNanos;
+    /** 0 if the answer is small. */
+    long intervalNanos = INITIAL_INTERVAL_NANOS;
+
     long lastSendNanos;
     List<Call> unsentCalls = new ArrayList<>();
   }
@@ -46,10 +52,17 @@ final class SharedReads {
     this.sender = sender;
   }
 
-  /** Takes {@code call}, and returns true, if its request has had a large answer. */
+  /** Takes {@code call}, and returns true, if it repeats a request whose answer may be large. */
   boolean offerCall(Call call, long nowNanos) {
-    Series series = isSharable(call) ? seriesByRequest.get(call.request) : null;
+    if (!isSharable(call)) {
+      return false;
+    }
+    Series series = seriesByRequest.get(call.request);
     if (series == null) {
+      addSeries(call.request, nowNanos);
+      return false;
+    }
+    if (series.intervalNanos == 0) {
       return false;
     }
     series.unsentCalls.add(call);
@@ -72,23 +85,26 @@ final class SharedReads {
   }
 
   /** Records the size of the final {@code response} of {@code call}. */
-  void recordResponse(Call call, Response response, long nowNanos) {
-    int sectionCount = response.getEvent().getSectionsCount();
-    if (sectionCount < MIN_SECTION_COUNT || !isSharable(call)) {
-      return;
+  void recordResponse(Call call, Response response) {
+    Series series =
+        isSharable(call) && response.hasEvent() ? seriesByRequest.get(call.request) : null;
+    if (series != null) {
+      int sectionCount = response.getEvent().getSectionsCount();
+      series.intervalNanos =
+          sectionCount < MIN_SECTION_COUNT
+              ? 0
+              : Math.min(sectionCount * INTERVAL_NANOS_PER_SECTION, MAX_INTERVAL_NANOS);
     }
-    long intervalNanos = Math.min(sectionCount * INTERVAL_NANOS_PER_SECTION, MAX_INTERVAL_NANOS);
-    Series series = seriesByRequest.get(call.request);
-    if (series == null) {
-      series = new Series();
-      series.lastSendNanos = nowNanos - intervalNanos;
-      seriesByRequest.put(call.request, series);
-      if (seriesByRequest.size() > MAX_SERIES_COUNT) {
-        // Its unsent calls remain scheduled.
-        seriesByRequest.remove(seriesByRequest.keySet().iterator().next());
-      }
+  }
+
+  private void addSeries(Request request, long nowNanos) {
+    Series series = new Series();
+    series.lastSendNanos = nowNanos;
+    seriesByRequest.put(request, series);
+    if (seriesByRequest.size() > MAX_SERIES_COUNT) {
+      // Its unsent calls remain scheduled.
+      seriesByRequest.remove(seriesByRequest.keySet().iterator().next());
     }
-    series.intervalNanos = intervalNanos;
   }
 
   private static boolean isSharable(Call call) {

@@ -67,7 +67,21 @@ class SharedReadsTest {
     client.runLoad(1, 5);
     client.runLoad(10, 0);
 
-    assertThat(client.countAttempts()).isEqualTo(6);
+    // The first read of the other event leaves at once, and the rest together.
+    assertThat(client.countAttempts()).isEqualTo(3);
+  }
+
+  @Test
+  void readsBeforeTheFirstAnswerShareRequestsToo() {
+    startReading(2000);
+    client.leader.executionMillis = 20;
+    client.neighbor.executionMillis = 20;
+    client.onlyRequest = createRead("opening");
+    client.runLoad(20, 30);
+    client.runLoad(30, 0);
+
+    assertThat(client.completions).hasSize(600);
+    assertThat(client.countAttempts()).isBetween(10, 12);
   }
 
   @Test

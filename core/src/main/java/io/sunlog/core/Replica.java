@@ -618,6 +618,11 @@ public final class Replica {
     return local.peers().getRequestRates().computeLoadIntervalNanos(context.getSelf());
   }
 
+  /** Returns whether the host should expect a step of this replica's load. */
+  public boolean isOpeningNear() {
+    return tuner.isOpeningNear();
+  }
+
   public ReplicaStatus getStatus() {
     return reporter.createStatus(gateway.getPendingCount() + controlRequests.getPendingCount());
   }

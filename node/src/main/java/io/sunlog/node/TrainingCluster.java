@@ -16,6 +16,7 @@ import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.LinkEvent;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
@@ -30,6 +31,10 @@ import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.codec.MessageCodec;
 import io.sunlog.node.loop.DirectChannel;
 import io.sunlog.statemachine.StateMachineFactory;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
 import java.util.List;
@@ -39,8 +44,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Takes four replicas through an election, a handoff, a grant and a failover, in memory and in
- * simulated time.
+ * Takes four replicas through an election, a handoff, a grant, snapshots and a failover, in memory
+ * and in simulated time.
  */
 public final class TrainingCluster {
   /**
@@ -79,6 +84,8 @@ public final class TrainingCluster {
   private static final TuningPolicy POLICY =
       TuningPolicy.AUTOMATIC_WITH_LEASES.withValue(
           TuningPolicy.Setting.PINNED_LEADERS, ReplicaSets.of(WRITER));
+
+  private static final Limits LIMITS = new Limits.Builder().setSnapshotIntervalBytes(4096).build();
 
   private final Membership membership =
       new Membership(
@@ -195,12 +202,23 @@ public final class TrainingCluster {
     return new ClockReading(nowNanos, nowNanos);
   }
 
+  private static DiskEvent discardSnapshot(DiskRequest.SaveSnapshot save) {
+    var output = new DataOutputStream(OutputStream.nullOutputStream());
+    try {
+      save.content().writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new DiskEvent.SnapshotSaved(
+        new SnapshotDescriptor(save.position(), output.size()), output.size());
+  }
+
   private static long getBootId(int replica) {
     return replica + 1L;
   }
 
   private Replica createReplica(int self) {
-    var options = new ReplicaOptions(membership, self, getBootId(self), POLICY, Limits.DEFAULT);
+    var options = new ReplicaOptions(membership, self, getBootId(self), POLICY, LIMITS);
     return new Replica(
         options,
         RecoveredState.EMPTY,
@@ -241,11 +259,16 @@ public final class TrainingCluster {
           scheduledCommandApplied |= batch != null && !batch.getOrigin().hasGateway();
         }
       }
+      if (request instanceof DiskRequest.DeleteSnapshots
+          || request instanceof DiskRequest.CompactLog) {
+        return;
+      }
       DiskEvent event =
           switch (request) {
             case DiskRequest.Write write -> new DiskEvent.Written(write.sequence());
             case DiskRequest.AppendFeed feed ->
                 new DiskEvent.FeedAppended(feed.records().getLast().entry().getLastIndex());
+            case DiskRequest.SaveSnapshot save -> discardSnapshot(save);
             default -> throw new IllegalStateException("the training has no disk for " + request);
           };
       deliveries.addLast(

@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Holds seats in a {@link TrainingCluster}. A process would otherwise load and link code on its
- * protocol thread when it first leads or expires a hold, while every write waits.
+ * protocol thread when it first leads, expires a hold or captures a snapshot, while every write
+ * waits.
  */
 final class WarmUp {
   private static final AtomicBoolean STARTED = new AtomicBoolean();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
   @Test
-  void coversElectionHandoffGrantRevocationFailoverAndExpiry() {
+  void coversElectionHandoffGrantRevocationSnapshotFailoverAndExpiry() {
     TrainingCluster.Coverage coverage = WarmUp.runTraining();
 
     assertThat(coverage.events())
@@ -17,6 +17,7 @@ class WarmUpTest {
             ProtocolEvent.HANDOFF_COMPLETED,
             ProtocolEvent.GRANT_APPENDED,
             ProtocolEvent.GRANT_RELEASED,
+            ProtocolEvent.SNAPSHOT_SAVED,
             ProtocolEvent.FAST_VOTE_CAST);
     assertThat(coverage.scheduledCommandApplied()).isTrue();
   }

@@ -73,6 +73,16 @@ final class SaleDispatcher {
     return pending;
   }
 
+  /** Returns whether a sale in this replica's region is about to open, or has just opened. */
+  boolean isOpeningNear() {
+    String region = context.getMembership().getRegion(context.getSelf());
+    return listSales().stream()
+        .anyMatch(
+            sale ->
+                sale.region().equals(region)
+                    && Math.abs(computeDelayMillis(sale)) <= Controller.SALE_LEAD_MILLIS);
+  }
+
   private boolean isCancelled(Sale sale) {
     return !listSales().contains(sale)
         && (!sale.scheduled() || computeDelayMillis(sale) > OPENING_TOLERANCE_MILLIS);

@@ -174,6 +174,11 @@ public final class Tuner {
     latestState = new ExportedState(state, context.getNowNanos() - transitNanos, List.of());
   }
 
+  /** See {@link SaleDispatcher#isOpeningNear}. */
+  public boolean isOpeningNear() {
+    return sales.isOpeningNear();
+  }
+
   public void cancelAnnouncements(String region) {
     controller.cancelAnnouncements(region);
     sendState(context.getPeerSet());

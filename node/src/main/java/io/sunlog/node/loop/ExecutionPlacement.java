@@ -29,7 +29,7 @@ final class ExecutionPlacement {
     return inBackground;
   }
 
-  /** Moves execution to the background, since the protocol thread has had no idle time. */
+  /** Moves execution to the background, since the protocol thread has no time for it. */
   void recordSaturation() {
     inBackground = true;
     lightLoadNanos = 0;

@@ -394,6 +394,9 @@ public final class ProtocolLoop {
       borrower.returnLoops();
     }
     if (loadMeter.updateLoad()) {
+      if (replica.isOpeningNear()) {
+        executionThread.recordSaturation();
+      }
       // A busy replica runs queries on its client loops, and may wait for them.
       borrower.recordLoad(executionThread.isInBackground() ? 100 : loadMeter.getLoadPercent());
     }
