@@ -26,7 +26,9 @@ CPU time to encode and decode one generated message of nine replicas, on a busy 
 A message carries a batch, so about 0.4 µs more for each is 0.4% of a core at 10,000 messages a second. Heartbeats add 0.05%.
 Deriving the codec at the start took 0.8 s of wall time on that machine, which had more runnable threads than cores.
 
-If a profile shows the codec, compose the method handles of each record into one, which removes the boxing, or give that message a `ValueCodec` of its own.
+That estimate was wrong by a factor of five, because a replica runs the codec from cold caches, and `PerMethodTrapLimit=0` makes a constructor's method handle a native call.
+In the main job's profile the codec had 2,900 of 39,400 samples, against 840 for the hand-written one. `CodecCompiler` now generates one class for each record with the JDK's class-file API, and integers are not boxed.
+Composing the method handles was the alternative, but keeps the native call. The wire format is unchanged.
 
 ## What changed on the wire
 

@@ -37,6 +37,27 @@ These were not measured apart:
 **The target of 41 ms is missed by 4 to 7 ms.** In the first two seconds, each busy replica's optimizing compiler takes 20 to 30% of a core, and the writes' tail is longer than the reads'. The cause within those seconds is untraced.
 The next attempts would be a trace of each stage in the first 300 ms, method profiles from a training run (JEP 515), and sessions in pages of bytes.
 
+## Tracing the tail
+
+A probe counted the slow operations of each 100 ms, and logged every step of a replica's thread that took over 3 ms. `stampede.yaml` with its second phase cut to 3 s, on 32 idle cores, three runs of each variant. Cells are the write p99 of the first 10 s, in ms.
+
+| Variant | Tokyo (floor 33) | Frankfurt (21) |
+|---|---|---|
+| Default | 46.7, 44.1, 45.8 | 76, 51, 52 |
+| `PerMethodTrapLimit=1` | 47.9, 54.0, 46.6 | 47, 51, 46 |
+| Execution always on its own thread | 43.7, 43.9, 49.2 (host steal) | 42, 55, 44 |
+| That, and no load interval below 250,000 a second | 45.2, 43.9, 44.2 | 52, 41, 68 (host steal) |
+
+The last variant lowers the median by 0.4 ms and not the p99. The guess had been the compiler in general. The probe showed three separate causes, in all twelve runs:
+
+| When | Cause | Change |
+|---|---|---|
+| 3.5 to 5 s after Tokyo's opening | The process's first snapshot links its code on the execution thread, for 8 to 18 ms | The start-up training takes snapshots |
+| Frankfurt's first 200 ms, in which 99% were slow | A client shares the reads of a summary only once it knows its size. Until the first answer it sent about 500 reads of 50 kB | Equal reads are 2 ms apart until the first answer |
+| The first 100 ms of both | A replica leaves its single thread only after that has saturated, and then runs the other threads' code for the first time | A replica of the sale's region leaves it 2 s before an announced opening |
+
+What remains is spread out: a young collection every 3 s on each busy gateway, which allocates 300 MB a second with no site above 6%, and fsyncs of 3 to 15 ms on the one disk that nine replicas share.
+
 ## Compiler options
 
 `PerMethodTrapLimit=0` keeps unused branches, but also disables the intrinsics, and makes each capturing lambda a native call (2.5% of the busy threads).

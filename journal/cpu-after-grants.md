@@ -1,0 +1,33 @@
+# Why the main job's CPU time rose by a quarter
+
+**Problem.** Three alternating runs of `follow-the-sun.yaml --time-scale 0.15` gave 151 CPU s for each million operations, against 121 for 30b2e9ac. The target is 70, or 0.65 of that release's.
+
+## Method
+
+One profiled run of each on 10 cores of a machine whose other cores ran builds: 119 against 95. Samples are of 5 ms, over the last 50 s of all nine replicas. Messages were counted in a third run.
+
+| Samples | 30b2e9ac | Now | Cause |
+|---|---|---|---|
+| All | 30,970 | 39,350 | |
+| Encoding and decoding messages | 840 | 2,890 | [The derived codec](derived-codec.md), and more messages |
+| The optimizing compiler | 2,050 | 3,130 | More code. A full-length run spreads it |
+| Log threads | 2,740 | 3,490 | Conditional commit: a distant follower fsyncs 120 to 135 times a second instead of about 40 |
+| Socket calls between replicas | 2,810 | 3,370 | Grants |
+| Translating the status for probes | 410 | 805 | More fields |
+| Young collections | 500 | 875 | Not traced |
+| The commit position's file | 1,290 | 310 | [Written less often](opening-roofline.md#the-commit-position) |
+
+A distant replica's protocol thread rose from 14% of a core to 19 to 25%. During Tokyo's sale, Frankfurt's holder sends 2,000 messages a second:
+508 grant probes, 321 confirmations and 253 regional reads and replies, all of them new by default, and 162 relayed appends. Its thread runs 1,500 iterations a second at about 130 µs each.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A generated codec | Built |
+| `PerMethodTrapLimit=1` instead of 0, which restores the intrinsics | One local run: protocol threads 8% less. Three runs of the openings on an idle machine: 78 to 84 CPU s per million against 77 to 78, and Tokyo's p99 47 to 54 ms against 44 to 47. Rejected |
+| Grant rounds every 7 ms, like a distant gateway's other rounds | By the counts, 4% of all CPU time for 2 ms on a read of 21. Not built |
+| One period for a distant replica's whole loop | [Measured before](design-rate-cpu.md#what-failed): 20% there, for 5 ms |
+
+The rest is the price of grants and conditional commit, which lower the mean of all operations from 68 to 56 ms. `regional_leases: false` saves the grants' share.
+The target is not reachable with these batch intervals: the cost is for each iteration, and longer intervals contradict the target of a p99 within 3 ms of the floor.
