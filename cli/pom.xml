@@ -9,6 +9,11 @@
   <artifactId>sunlog-cli</artifactId>
   <description>The sunlog command.</description>
 
+  <properties>
+    <!-- One test JVM for each 8 cores. Ports are reserved across processes. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.sunlog</groupId>

@@ -9,6 +9,11 @@
   <artifactId>sunlog-server</artifactId>
   <description>The gRPC and HTTP front end of a replica.</description>
 
+  <properties>
+    <!-- One test JVM for each 16 cores. Ports are reserved across processes. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.sunlog</groupId>

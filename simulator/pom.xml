@@ -10,7 +10,7 @@
   <description>A seeded network, disks and clocks around the production code.</description>
 
   <properties>
-    <!-- One test JVM for each 8 cores. These tests open no sockets. -->
+    <!-- One test JVM for each 4 cores. These tests open no sockets. -->
     <forkCount>0.25C</forkCount>
   </properties>
 

@@ -9,17 +9,16 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CampaignTest {
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final int DEFAULT_SEED_COUNT = 2000;
-  private static final int MAX_THREAD_COUNT = 8;
 
   @Test
   void findsNoViolationAndReachesEveryRareState() throws Exception {
     int seedCount = Integer.getInteger("simulator.seedCount", DEFAULT_SEED_COUNT);
-    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
 
     Campaign.Summary summary =
         Campaign.runSeeds(
-            Long.getLong("simulator.firstSeed", 1), seedCount, threadCount, Simulation::runSeed);
+            Long.getLong("simulator.firstSeed", 1), seedCount, THREAD_COUNT, Simulation::runSeed);
 
     assertThat(summary.failures()).isEmpty();
     assertThat(summary.seedCount()).isEqualTo(seedCount);
@@ -36,7 +35,7 @@ class CampaignTest {
         Campaign.runSeeds(
             1,
             40,
-            2,
+            THREAD_COUNT,
             seed ->
                 Simulation.runSeed(
                     seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.STALE_READS, null));
@@ -50,7 +49,7 @@ class CampaignTest {
         Campaign.runSeeds(
             1,
             20,
-            2,
+            THREAD_COUNT,
             seed ->
                 Simulation.runSeed(
                     seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.PRESALES, null));
@@ -64,7 +63,7 @@ class CampaignTest {
         Campaign.runSeeds(
             1,
             20,
-            2,
+            THREAD_COUNT,
             seed ->
                 Simulation.runSeed(
                     seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.SCHEDULED_SALES, null));
@@ -78,7 +77,7 @@ class CampaignTest {
         Campaign.runSeeds(
             1,
             8,
-            2,
+            THREAD_COUNT,
             seed ->
                 Simulation.runSeed(seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.STREAMS, null));
 
@@ -91,7 +90,7 @@ class CampaignTest {
         Campaign.runSeeds(
             1,
             20,
-            2,
+            THREAD_COUNT,
             seed ->
                 Simulation.runSeed(
                     seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.TRANSACTIONS, null));
@@ -105,7 +104,7 @@ class CampaignTest {
         Campaign.runSeeds(
             1,
             200,
-            2,
+            THREAD_COUNT,
             seed ->
                 Simulation.runSeed(
                     seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null));
