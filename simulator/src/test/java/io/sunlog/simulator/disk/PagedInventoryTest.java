@@ -17,7 +17,9 @@ import io.sunlog.inventory.Rejection;
 import io.sunlog.inventory.ReservationKind;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
+import io.sunlog.inventory.SeatAccess;
 import io.sunlog.inventory.SeatSelection;
+import io.sunlog.inventory.SeatSet;
 import io.sunlog.inventory.Section;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
@@ -285,6 +287,38 @@ class PagedInventoryTest implements SnapshotReader {
       applyCommand(new Command.AppendRecord(new byte[1]));
       saveSnapshot();
     }
+  }
+
+  @Test
+  void channelsCodeUsesAndCheckInsSurviveARestart() throws IOException {
+    startReplica(disk);
+    var selection = new SeatSelection.BestAvailable(1, "", true);
+    var access = new SeatAccess("", "299");
+    for (String eventId : List.of("held", "sold")) {
+      applyCommand(new Command.CreateEvent(eventId, List.of(new Section("a", 90, 0)), 0, true));
+      applyCommand(
+          new Command.SetChannel(eventId, "fans", new SeatSet.Interval(70, 9), "", null, true));
+      applyCommand(
+          new Command.SetAccessCodes(
+              eventId, IntStream.range(0, 300).mapToObj(Integer::toString).toList(), "fans", 1));
+    }
+    applyCommand(new Command.CreateHold("held", "ann", selection, 600, access));
+    applyCommand(new Command.CreateOrder("sold", "ann", selection, "", false, access));
+    long orderId = log.size();
+    applyCommand(new Command.CheckIn("sold", orderId, new int[0], ""));
+    saveSnapshot();
+    restartReplica();
+
+    assertThat(readById("held", ReservationKind.ORDER, orderId))
+        .isEqualTo(new Result.Rejected(Rejection.ORDER_NOT_FOUND));
+    var found = (Result.FoundReservation) readById("sold", ReservationKind.ORDER, orderId);
+    assertThat(found.reservation().listCheckedInSeats()).containsExactly(70);
+    for (String eventId : List.of("held", "sold")) {
+      applyCommand(new Command.CreateHold(eventId, "bob", selection, 600, access));
+      assertThat(ResultCodec.decodeResult(results.getLast()))
+          .isEqualTo(new Result.Rejected(Rejection.CODE_EXHAUSTED));
+    }
+    assertSameState();
   }
 
   @Test
