@@ -29,6 +29,11 @@ final class Gateway {
    */
   private static final int MAX_IDLE_PROBED_LINKS = 16;
 
+  /** A scan of thousands of links at every tick would take a tenth of the event loop's time. */
+  private static final long SCAN_INTERVAL_NANOS_PER_LINK = 100_000;
+
+  private static final long MAX_SCAN_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
   /** Above the interval of a busy link's probes, so that a fast upload opens no connection. */
   private static final long UPLOAD_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(120);
 
@@ -75,6 +80,7 @@ final class Gateway {
   private @Nullable Response refusal;
   private @Nullable UploadProbe uploadProbe;
   private boolean answeredProbe;
+  private long unscannedNanos;
 
   Gateway(Dispatcher dispatcher, ConnectionFactory connectionFactory, Endpoint endpoint) {
     this.dispatcher = dispatcher;
@@ -174,9 +180,13 @@ final class Gateway {
       sendProbe(nowNanos);
     }
     sendProbeIfDue(nowNanos);
-    checkOtherLinks(elapsedNanos);
-    checkUploads(nowNanos);
-    linkReplacer.checkLinks(links, nowNanos);
+    unscannedNanos += elapsedNanos;
+    if (unscannedNanos >= Math.min(links.length * SCAN_INTERVAL_NANOS_PER_LINK, MAX_SCAN_INTERVAL_NANOS)) {
+      checkOtherLinks(unscannedNanos);
+      checkUploads(nowNanos);
+      linkReplacer.checkLinks(links, nowNanos);
+      unscannedNanos = 0;
+    }
   }
 
   /** Moves the attempts of the link at {@code index} to {@code replacement}. */

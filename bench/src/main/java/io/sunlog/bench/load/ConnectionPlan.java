@@ -19,7 +19,7 @@ import java.util.Map;
  * @param socketLimit the connections that one process may open
  */
 public record ConnectionPlan(Transport transport, int connectionCount, int socketLimit) {
-  private static final int MAX_SHARDS_PER_REGION = 16;
+  private static final int MAX_SHARDS_PER_REGION = 20;
 
   /** For jars, history files, event loops and the connections that carry only probes. */
   private static final int RESERVED_DESCRIPTORS = 1024;

@@ -67,7 +67,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   /** Returns the message for a request that is refused on an excess connection. */
   public String describeRefusal() {
-    return "the replica is at its cap of " + maxConnections + " client connections";
+    return "this server is at its cap of " + maxConnections + " client connections";
   }
 
   synchronized int getConnectionCount() {
