@@ -181,7 +181,8 @@ final class Gateway {
     }
     sendProbeIfDue(nowNanos);
     unscannedNanos += elapsedNanos;
-    if (unscannedNanos >= Math.min(links.length * SCAN_INTERVAL_NANOS_PER_LINK, MAX_SCAN_INTERVAL_NANOS)) {
+    if (unscannedNanos
+        >= Math.min(links.length * SCAN_INTERVAL_NANOS_PER_LINK, MAX_SCAN_INTERVAL_NANOS)) {
       checkOtherLinks(unscannedNanos);
       checkUploads(nowNanos);
       linkReplacer.checkLinks(links, nowNanos);

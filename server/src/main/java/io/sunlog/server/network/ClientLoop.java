@@ -29,11 +29,6 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
   /** Netty itself runs tasks for a second, and at least 64 of them, before it polls again. */
   private static final long MAX_TASK_PHASE_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** A loop lags after it has taken this long for the events of one poll. */
-  private static final long MAX_POLL_NANOS = Duration.ofMillis(25).toNanos();
-
-  private static final long LAG_RETENTION_NANOS = Duration.ofMillis(100).toNanos();
-
   private final PollPacer pacer;
   private final PollPacer.LoopCounter counter;
   private final EventLoopMigrator borrower;
@@ -44,7 +39,6 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
 
   private volatile long pollNanos = System.nanoTime();
   private volatile long intervalNanos;
-  private volatile long lagEndNanos = System.nanoTime();
   private final List<Runnable> afterPollTasks = new ArrayList<>();
   private long requestNanos;
   private long turnStartNanos;
@@ -114,15 +108,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
     afterPollTasks.clear();
     int eventCount = pollSocketsIfDue();
     tasksStartNanos = System.nanoTime();
-    if (eventCount > 0 && tasksStartNanos - getHandler().getFirstEventNanos() > MAX_POLL_NANOS) {
-      lagEndNanos = tasksStartNanos + LAG_RETENTION_NANOS;
-    }
     return eventCount;
-  }
-
-  /** Any thread may call it. */
-  boolean isLagging() {
-    return System.nanoTime() - lagEndNanos < 0;
   }
 
   private int pollSocketsIfDue() {

@@ -133,17 +133,8 @@ public final class ClientNetwork implements AutoCloseable {
   public ServerChannel createServerChannel() {
     ServerChannel channel =
         Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
-    channel.pipeline().addLast(new AcceptPacer(this::isLagging), limiter);
+    channel.pipeline().addLast(limiter);
     return channel;
-  }
-
-  private boolean isLagging() {
-    for (EventExecutor eventLoop : eventLoops) {
-      if (((ClientLoop) eventLoop).isLagging()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Closes every channel and stops the threads. */

@@ -30,8 +30,6 @@ final class RedirectingIoHandler implements IoHandler {
   private final IoHandler delegate;
   private final BooleanSupplier deferring;
   private volatile @Nullable Runnable wakeUp;
-  private boolean awaitsEvent;
-  private long firstEventNanos;
 
   /** While {@code deferring} is true, the sockets' events are left for a later poll. */
   RedirectingIoHandler(IoHandler delegate, BooleanSupplier deferring) {
@@ -50,22 +48,7 @@ final class RedirectingIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    awaitsEvent = true;
-    int eventCount = delegate.run(context);
-    return awaitsEvent ? 0 : eventCount;
-  }
-
-  /** Returns when the last {@link #run} with a socket's event had its first. */
-  long getFirstEventNanos() {
-    return firstEventNanos;
-  }
-
-  private boolean shouldDeferEvent() {
-    if (awaitsEvent) {
-      awaitsEvent = false;
-      firstEventNanos = System.nanoTime();
-    }
-    return deferring.getAsBoolean();
+    return delegate.run(context);
   }
 
   @Override
@@ -95,8 +78,7 @@ final class RedirectingIoHandler implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return new PersistentRegistration(
-        delegate.register(new DeferringIoHandle(handle, this::shouldDeferEvent)));
+    return new PersistentRegistration(delegate.register(new DeferringIoHandle(handle, deferring)));
   }
 
   @Override
