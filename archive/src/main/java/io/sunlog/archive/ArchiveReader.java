@@ -4,12 +4,15 @@ import io.sunlog.archive.Archive.Segment;
 import io.sunlog.archive.BaseManifest.ChunkId;
 import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.StableApi;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -161,7 +165,7 @@ public final class ArchiveReader {
                 : findIndexBefore(records.get(slot));
         // The search also ends at the first segment, whose predecessors may be too late as well.
         if (planReplay(index) != null && segment.header().previousEntryMillis() <= timeMillis) {
-          return index;
+          return includeMovedEntries(index, records.get(slot).entry(), time);
         }
         break;
       }
@@ -266,6 +270,55 @@ public final class ArchiveReader {
         .filter(index -> previousIndex <= index && index < record.entry().getIndex())
         .max(Long::compare)
         .orElse(previousIndex);
+  }
+
+  /**
+   * Returns {@code index}, unless {@code next} is a recovery that has moved entries from before
+   * {@code time}, which continue {@code index}. They may have been acknowledged.
+   */
+  private long includeMovedEntries(long index, LogEntry next, Instant time) throws IOException {
+    if (next.hasCommands()
+        || !(next.decodePayload() instanceof Payload.Recovery recovery)
+        || !recovery.isMoved(index + 1)) {
+      return index;
+    }
+    long movedIndex = next.getIndex() + (index - recovery.lastKeptIndex());
+    long lastMovedIndex = next.getIndex() + recovery.movedCount();
+    if (index > recovery.lastKeptIndex() && !isSameEntry(index, movedIndex)) {
+      // A later leader had replaced the moved entries.
+      return index;
+    }
+    AtomicLong result = new AtomicLong(index);
+    new ArchiveFeed(this)
+        .readRecords(
+            movedIndex + 1,
+            record -> {
+              LogEntry entry = record.entry();
+              boolean included =
+                  entry.getIndex() <= lastMovedIndex
+                      && entry.getWallTimeMillis() <= time.toEpochMilli();
+              if (included) {
+                result.set(entry.getIndex());
+              }
+              return included;
+            });
+    if (header.getLastIndex() < lastMovedIndex
+        && header.getLastIndex() <= Math.max(movedIndex, result.get())) {
+      throw createRangeError("the time " + time);
+    }
+    return result.get();
+  }
+
+  /** A move changes an entry's position, but not its log time or its result. */
+  private boolean isSameEntry(long index, long movedIndex) throws IOException {
+    List<AppliedEntry> records = new ArrayList<>();
+    for (long each : List.of(index, movedIndex)) {
+      new ArchiveFeed(this).readRecords(each, record -> !records.add(record));
+    }
+    return records.size() == 2
+        && records.getFirst().entry().getLogTimeMillis()
+            == records.getLast().entry().getLogTimeMillis()
+        && Arrays.equals(records.getFirst().result(), records.getLast().result());
   }
 
   /**

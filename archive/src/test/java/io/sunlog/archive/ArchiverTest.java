@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 final class ArchiverTest {
@@ -238,6 +240,45 @@ final class ArchiverTest {
         .hasMessageContaining("cannot restore index " + (index + 10));
     assertThatThrownBy(() -> reader.findIndex(Instant.ofEpochMilli(laterMillis - 1)))
         .hasMessageContaining("cannot restore the time");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "1, true"})
+  void timeBeforeARecoveryIncludesTheEntriesThatItMoved(int archivedCount, boolean replaced)
+      throws Exception {
+    long keptIndex = replica.executeCommand(new byte[1]);
+    writeRound(store, keptIndex);
+    SegmentWriter writer = new SegmentWriter(archive, archive.readHead());
+    long recoveryIndex = 1L << 52;
+    Instant start = Instant.now().plusSeconds(60);
+    if (archivedCount > 0) {
+      addEntry(writer, keptIndex + 1, start.plusMillis(replaced ? 11 : 10), new Payload.NoOp(0));
+    }
+    addEntry(writer, recoveryIndex, start.plusSeconds(30), new Payload.Recovery(keptIndex, 3));
+    addEntry(writer, recoveryIndex + 1, start.plusMillis(10), new Payload.NoOp(0));
+    addEntry(writer, recoveryIndex + 2, start.plusMillis(20), new Payload.NoOp(0));
+    writer.writeSegment();
+    if (!replaced) {
+      assertThatThrownBy(() -> ArchiveReader.open(store).findIndex(start.plusSeconds(1)))
+          .hasMessageContaining("cannot restore the time");
+    }
+    addEntry(writer, recoveryIndex + 3, start.plusMillis(30), new Payload.NoOp(0));
+    addEntry(writer, recoveryIndex + 4, start.plusSeconds(31), new Payload.NoOp(0));
+    writer.writeSegment();
+
+    ArchiveReader reader = ArchiveReader.open(store);
+    assertThat(reader.findIndex(start)).isEqualTo(keptIndex);
+    assertThat(reader.findIndex(start.plusMillis(25)))
+        .isEqualTo(replaced ? keptIndex + 1 : recoveryIndex + 2);
+    assertThat(reader.findIndex(start.plusSeconds(1)))
+        .isEqualTo(replaced ? keptIndex + 1 : recoveryIndex + 3);
+  }
+
+  private static void addEntry(SegmentWriter writer, long index, Instant time, Payload payload)
+      throws IOException {
+    LogEntry entry =
+        LogEntry.create(index, 1, time.toEpochMilli(), payload).withWallTime(time.toEpochMilli());
+    writer.addRecord(new AppliedEntry(entry, AppliedEntry.Disposition.PROTOCOL, new byte[0]));
   }
 
   /** Resumes the archive, adds the feed and a base, and prunes all that is older. */
