@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * single column is the content itself.
  */
 final class FeedBlockCodec implements AutoCloseable {
-  /** Level 3 saves another 1% for a fifth more time (journal/feed-compression.md). */
+  /** Level 3 saves another 1% for 10 to 20% more time (journal/feed-compression.md). */
   private static final int LEVEL = 1;
 
   /** A larger block is mostly one large command or result, and gains nothing from columns. */

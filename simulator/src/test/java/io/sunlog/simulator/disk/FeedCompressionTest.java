@@ -26,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tests the compressed segments of the change feed, and their key index. */
 class FeedCompressionTest {
   private static final String SEGMENT = "feed-0000000000000000001";
+  private static final int SEGMENT_HEADER_BYTES = 48;
   private static final String HOT_EVENT = "summer-festival.tokyo-3";
   private static final StorageOptions OPTIONS = createOptions(200_000);
 
@@ -106,6 +108,35 @@ class FeedCompressionTest {
     examinedCount.set(0);
     assertThat(fixture.storage.findFeedRecords("absent", 1, 1, 1).nextIndex()).isGreaterThan(2000);
     assertThat(examinedCount).hasValue(0);
+  }
+
+  /** Version 1 has one record for each index, and a disposition byte instead of an index count. */
+  @Test
+  @SuppressWarnings("EnumOrdinal")
+  void segmentOfVersion1IsCompressedAndIndexed() throws IOException {
+    writeFeed(disk, OPTIONS, SALE).close();
+    long endIndex = findSecondSegmentIndex();
+    ByteBuffer records = ByteBuffer.allocate(1 << 20);
+    for (FeedRecord stored : SALE.getRecords()) {
+      for (AppliedEntry record : stored.expandCommands(1, endIndex - 1)) {
+        byte[] entry = record.entry().getEncoded();
+        ByteBuffer body = ByteBuffer.allocate(5 + entry.length + record.result().length);
+        body.put((byte) record.disposition().ordinal()).putInt(entry.length).put(entry);
+        CRC32C checksum = new CRC32C();
+        checksum.update(body.put(record.result()).array());
+        records.putInt(body.capacity()).putInt((int) checksum.getValue()).put(body.array());
+      }
+    }
+    try (FileSystem.File file = disk.openFile(SEGMENT)) {
+      file.write(records.flip(), SEGMENT_HEADER_BYTES);
+    }
+    FormatVersions.setVersion1(disk, "feed-");
+
+    compressFeed(openStorage(disk, OPTIONS));
+    disk.losePower();
+
+    assertThat(disk.getFileSize(SEGMENT)).isLessThan(records.limit() / 3);
+    checkWholeFeed(openStorage(disk, OPTIONS));
   }
 
   @Test
@@ -435,10 +466,14 @@ class FeedCompressionTest {
 
   /** Returns the number of commands in the first segment. */
   private long countFirstSegmentCommands() throws IOException {
+    long endIndex = findSecondSegmentIndex();
+    return endIndex - 1 - SALE.listIndexes("").stream().filter(index -> index < endIndex).count();
+  }
+
+  private long findSecondSegmentIndex() throws IOException {
     String secondName =
         disk.listFiles().stream().filter(name -> name.startsWith("feed-")).toList().get(1);
-    long endIndex = Long.parseLong(secondName.substring("feed-".length()));
-    return endIndex - 1 - SALE.listIndexes("").stream().filter(index -> index < endIndex).count();
+    return Long.parseLong(secondName.substring("feed-".length()));
   }
 
   private long sumFeedBytes() throws IOException {
