@@ -40,6 +40,7 @@ public final class InventoryModel {
 
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
   private static final int MAX_GROUPS = 100_000;
+  private static final int MAX_FREED_SEATS = 10_000;
   private static final int MAX_TRANSACTION_WRITES = 100;
   private static final int MAX_SECTIONS_PER_EVENT = 4096;
   private static final int MAX_CATEGORIES_PER_EVENT = 60;
@@ -326,12 +327,24 @@ public final class InventoryModel {
             .toList();
     ModelledSize previousSize = size;
     List<Runnable> rollbackSteps = new ArrayList<>();
-    touched.forEach(event -> event.beginTransaction(rollbackSteps));
+    touched.forEach(each -> each.beginTransaction(rollbackSteps));
     TransactionResult.Builder result = TransactionResult.newBuilder();
+    long searchedSeatCount = 0;
+    int freedSeatCount = 0;
     for (Request write : writes) {
       int ordinal = result.getResultsCount();
+      EventModel event = events.get(Requests.getEventId(write));
+      if (event != null && write.getCreateHold().getCount() + write.getCreateOrder().getCount() + write.getExchangeSeats().getCount() > 0) {
+        searchedSeatCount += event.seats.getSeatCount();
+      }
       Response response =
-          applyNormalizedWrite(index + ordinal * Booking.ORDINAL_UNIT, logTimeMillis, write);
+          searchedSeatCount > MAX_SEATS_PER_EVENT
+              ? createRejection("capacity_exceeded")
+              : applyNormalizedWrite(index + ordinal * Booking.ORDINAL_UNIT, logTimeMillis, write);
+      freedSeatCount += response.getReleasedHold().getSeatsCount() + response.getRefundResult().getSeatsCount() + response.getExchangeResult().getFreedSeatsCount();
+      if (freedSeatCount > MAX_FREED_SEATS) {
+        response = createRejection("capacity_exceeded");
+      }
       if (!Responses.isOk(response)) {
         touched.forEach(EventModel::endTransaction);
         rollbackSteps.reversed().forEach(Runnable::run);

@@ -404,6 +404,9 @@ public sealed interface Command {
     public Transaction {
       Limits.checkRange("the number of writes", writes.size(), 1, Limits.MAX_TRANSACTION_WRITES);
       writes.forEach(Transaction::checkWrite);
+      Limits.checkRange(
+          "the number of seats that writes take, block or unblock",
+          writes.stream().mapToLong(Transaction::countRequestedSeats).sum(), 0, Limits.MAX_TRANSACTION_SEATS);
     }
 
     @Override
@@ -426,6 +429,13 @@ public sealed interface Command {
             "a transaction contains " + write.getClass().getSimpleName());
       }
       return (EventCommand) write;
+    }
+
+    private static long countRequestedSeats(EventCommand write) {
+      if (write instanceof SetBlocked set) {
+        return (long) set.seats().getIntervalStarts().length * set.seats().getIntervalLength();
+      }
+      return write instanceof SeatRequest request ? request.selection().count() : 0;
     }
 
     /** The effects of these writes can be undone, and their cost is bounded. */

@@ -23,6 +23,10 @@ public final class Limits {
   public static final int MAX_SEATS_PER_BUYER = 10_000;
   public static final int MAX_SEATS_PER_WRITE = 1000;
   public static final int MAX_TRANSACTION_WRITES = 100;
+
+  /** For the seats that a transaction requests, and for those that it frees. */
+  public static final int MAX_TRANSACTION_SEATS = 10_000;
+
   public static final int MAX_GROUPS = 100_000;
   public static final int MAX_GROUP_EVENTS = 200;
   public static final int MAX_PAGE_EVENTS = 100;

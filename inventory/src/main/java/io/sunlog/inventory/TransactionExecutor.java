@@ -11,6 +11,9 @@ final class TransactionExecutor {
     Result executeWrite(long reservationId, long timeMillis, EventCommand write);
   }
 
+  /** It bounds the time for which one transaction delays all other writes. */
+  private static final Result TOO_MUCH_WORK = new Result.Rejected(Rejection.CAPACITY_EXCEEDED);
+
   private TransactionExecutor() {}
 
   static Result executeWrites(
@@ -29,9 +32,16 @@ final class TransactionExecutor {
       }
     }
     List<Result> results = new ArrayList<>(transaction.writes().size());
+    long searchedCount = 0;
+    int freedCount = 0;
     for (EventCommand write : transaction.writes()) {
-      results.add(
-          executor.executeWrite(ReservationId.createId(index, results.size()), timeMillis, write));
+      searchedCount += countSearchedSeats(events, write);
+      Result result =
+          searchedCount > Limits.MAX_EVENT_SEATS
+              ? TOO_MUCH_WORK
+              : executor.executeWrite(ReservationId.createId(index, results.size()), timeMillis, write);
+      freedCount += countFreedSeats(result);
+      results.add(freedCount > Limits.MAX_TRANSACTION_SEATS ? TOO_MUCH_WORK : result);
       if (results.getLast().isRejection()) {
         break;
       }
@@ -44,5 +54,23 @@ final class TransactionExecutor {
     undoLog.undoSteps();
     changed.forEach(event -> events.getTotals().addEvent(new EventEntry.Summary(event), 1));
     return new Result.Aborted(results.size() - 1, results.getLast());
+  }
+
+  /** The real work of a search depends on caches that differ between replicas, so this is a bound. */
+  private static int countSearchedSeats(EventStore events, EventCommand write) {
+    Event event =
+        write instanceof Command.SeatRequest request && request.selection() instanceof SeatSelection.BestAvailable
+            ? events.findEvent(write.eventId())
+            : null;
+    return event == null ? 0 : event.getSeats().getSeatCount();
+  }
+
+  private static int countFreedSeats(Result result) {
+    return switch (result) {
+      case Result.Released released -> released.seats().length;
+      case Result.Refunded refunded -> refunded.seats().length;
+      case Result.Exchanged exchanged -> exchanged.freedSeats().length;
+      default -> 0;
+    };
   }
 }

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.inventory;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.WriteIdentity;
@@ -116,6 +117,28 @@ final class InventoryDifferentialTest {
         .map(Enum::name)
         .contains("CREATE_GROUP", "UPDATE_GROUP", "DELETE_GROUP", "GET_GROUP", "LIST_BUYER_ORDERS");
     assertThat(rejectionReasons).contains("group_exists", "group_not_empty", "group_not_found");
+  }
+
+  @Test
+  void limitsTheSeatsThatATransactionFreesOrSearches() {
+    createEvent("e", 4_000_000);
+    List<Request> releases = new ArrayList<>();
+    for (String holdId : createHolds(11, 1000)) {
+      Request.Builder release = Request.newBuilder();
+      release.getReleaseHoldBuilder().setEventId("e").setBuyer("ann").setHoldId(holdId);
+      releases.add(release.build());
+    }
+    Request.Builder search = Request.newBuilder();
+    search.getCreateOrderBuilder().setEventId("e").setBuyer("ann").setCount(1);
+
+    for (List<Request> writes : List.of(releases, Collections.nCopies(3, search.build()))) {
+      int allowedCount = writes.size() - 1;
+      Response response = comparison.executeRequest(InventoryRequests.createTransaction(writes).toBuilder());
+      assertThat(response.getReason()).isEqualTo("capacity_exceeded");
+      assertThat(response.getTransactionResult().getFailedWrite()).isEqualTo(allowedCount);
+      assertThat(comparison.executeRequest(InventoryRequests.createTransaction(writes.subList(0, allowedCount)).toBuilder()).getOutcome())
+          .isEqualTo(Outcome.OUTCOME_OK);
+    }
   }
 
   @Test
