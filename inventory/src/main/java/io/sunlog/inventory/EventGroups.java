@@ -8,20 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of events, which are never evicted. Their members derive from the events' settings.
- * Only the thread that applies commands changes them, and any thread may read them.
+ * Only the thread that applies commands changes them. It does so under the lock, which the methods that the pager calls take.
  */
 final class EventGroups {
-  private final Map<String, Integer> limitsByGroup = new ConcurrentHashMap<>();
+  private final Map<String, Integer> limitsByGroup = new HashMap<>();
 
   /** The lists are immutable and not empty. */
-  private final Map<String, List<String>> membersByGroup = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> membersByGroup = new HashMap<>();
 
-  private final Set<Long> memberScopes = ConcurrentHashMap.newKeySet();
+  private final Set<Long> memberScopes = new HashSet<>();
+  private volatile boolean hasMembers;
   private long modelledBytes;
 
   /** Null after a change of {@link #limitsByGroup}. */
@@ -33,19 +34,29 @@ final class EventGroups {
 
   /** Returns the {@code max_seats_per_buyer} of the group, which is 0 if it has none. */
   int getLimit(String groupId) {
-    return groupId.isEmpty() ? 0 : limitsByGroup.getOrDefault(groupId, 0);
+    if (groupId.isEmpty()) {
+      return 0;
+    }
+    synchronized (this) {
+      return limitsByGroup.getOrDefault(groupId, 0);
+    }
   }
 
-  List<String> listMembers(String groupId) {
+  synchronized List<String> listMembers(String groupId) {
     return membersByGroup.getOrDefault(groupId, List.of());
   }
 
   boolean hasMembers() {
-    return !membersByGroup.isEmpty();
+    return hasMembers;
   }
 
   boolean hasMemberOfScope(long scope) {
-    return memberScopes.contains(scope);
+    if (!hasMembers) {
+      return false;
+    }
+    synchronized (this) {
+      return memberScopes.contains(scope);
+    }
   }
 
   Result createGroup(Command.CreateGroup command, boolean mayGrow) {
@@ -70,7 +81,7 @@ final class EventGroups {
     return new Done();
   }
 
-  Result deleteGroup(String groupId) {
+  synchronized Result deleteGroup(String groupId) {
     if (membersByGroup.containsKey(groupId)) {
       return new Rejected(Rejection.GROUP_NOT_EMPTY);
     }
@@ -138,14 +149,14 @@ final class EventGroups {
     setLimit(group.groupId(), group.maxSeatsPerBuyer());
   }
 
-  private void setLimit(String groupId, int limit) {
+  private synchronized void setLimit(String groupId, int limit) {
     if (limitsByGroup.put(groupId, limit) == null) {
       modelledBytes += MemoryModel.GROUP_ITEM_BYTES + groupId.length();
     }
     part = null;
   }
 
-  private void changeMembers(String groupId, String eventId, boolean joining) {
+  private synchronized void changeMembers(String groupId, String eventId, boolean joining) {
     List<String> members = new ArrayList<>(listMembers(groupId));
     if (joining) {
       members.add(eventId);
@@ -155,6 +166,7 @@ final class EventGroups {
       memberScopes.remove(ByteSlice.computeAsciiHash(eventId));
     }
     membersByGroup.compute(groupId, (_, _) -> members.isEmpty() ? null : List.copyOf(members));
+    hasMembers = !membersByGroup.isEmpty();
     modelledBytes += (joining ? 1L : -1L) * (MemoryModel.GROUP_ITEM_BYTES + eventId.length());
   }
 }

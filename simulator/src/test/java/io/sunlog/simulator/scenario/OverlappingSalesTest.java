@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,16 @@ class OverlappingSalesTest extends Scenario {
   }
 
   @Test
+  void basketsWithinASaleAddAtMost2MillisecondsToItsWritesAndKeepItsGrants() {
+    List<Duration> plain = measureTwoSales(0);
+    List<Duration> withBaskets = measureTwoSales(0.05);
+
+    System.out.println("AB " + plain + " " + withBaskets);
+    assertThat(withBaskets).zipSatisfy(plain, (with, without) -> assertThat(with).isLessThanOrEqualTo(without.plusMillis(2)));
+    healAndCheckHistory();
+  }
+
+  @Test
   void saleOutlastsItsHoldersRegionOfThreeReplicas() {
     builder.setTopology(
         SimulatedTopology.fromRegions(
@@ -103,6 +114,19 @@ class OverlappingSalesTest extends Scenario {
               cluster.runFor(ofMillis(300));
               return load.computePercentile(99, interval.and(isSaleWrite(region)));
             })
+        .toList();
+  }
+
+  /** Returns the p99 of the home writes, and the median read, of each sale. */
+  private List<Duration> measureTwoSales(double basketShare) {
+    startSales(TuningPolicy.AUTOMATIC, TWO_SALES);
+    load.setBasketShare(basketShare);
+    pinLeader(TOKYO_1);
+    cluster.runFor(ofSeconds(3));
+    Predicate<Operation> interval = runInterval(ofSeconds(5));
+    load.stopLoad();
+    return Stream.of("tokyo", "frankfurt")
+        .flatMap(region -> Stream.of(load.computePercentile(99, interval.and(isSaleWrite(region))), computeMedianRead(region, interval)))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import io.sunlog.api.v1.Request;
 import static java.time.Duration.ofNanos;
 
 import io.sunlog.core.model.quorum.Membership;
@@ -38,6 +39,10 @@ final class SaleLoad {
   private Map<String, Double> shares = Map.of();
   private List<String> saleRegions = List.of();
   private int rate;
+  private double basketShare;
+
+  /** Separate, so that baskets change no other choice. */
+  private final SplittableRandom basketRandom = new SplittableRandom(1);
 
   /** Creates each region's events. */
   SaleLoad(SimulatedCluster cluster, long seed) {
@@ -72,6 +77,11 @@ final class SaleLoad {
     if (!running) {
       submitOperation();
     }
+  }
+
+  /** Makes {@code share} of the writes to sales buy their seat in all of that sale's events. */
+  void setBasketShare(double share) {
+    basketShare = share;
   }
 
   /** Stops the arrivals, and runs until all that will have an outcome do. */
@@ -122,11 +132,20 @@ final class SaleLoad {
             write
                 ? sessions
                     .get(gateway)
-                    .assignSequence(InventoryRequests.createOrder(eventId, "ann", seat))
+                    .assignSequence(createWrite(eventId, seat, sale))
                 : InventoryRequests.getSeat(eventId, seat));
     operations.add(new Operation(region, write, home && sale, cluster.getNowNanos(), call));
     cluster.scheduleAction(
         ofNanos((long) (random.nextExponential() * 1e9 / rate)), this::submitOperation);
+  }
+
+  private Request createWrite(String eventId, int seat, boolean sale) {
+    if (!sale || basketRandom.nextDouble() >= basketShare) {
+      return InventoryRequests.createOrder(eventId, "ann", seat);
+    }
+    String prefix = eventId.substring(0, eventId.lastIndexOf('-') + 1);
+    return InventoryRequests.createTransaction(
+        IntStream.range(0, SALE_EVENT_COUNT).mapToObj(number -> InventoryRequests.createOrder(prefix + number, "ann", seat)).toList());
   }
 
   private String drawRegion() {
