@@ -334,14 +334,21 @@ public final class InventoryModel {
     for (Request write : writes) {
       int ordinal = result.getResultsCount();
       EventModel event = events.get(Requests.getEventId(write));
-      if (event != null && write.getCreateHold().getCount() + write.getCreateOrder().getCount() + write.getExchangeSeats().getCount() > 0) {
+      if (event != null
+          && write.getCreateHold().getCount()
+                  + write.getCreateOrder().getCount()
+                  + write.getExchangeSeats().getCount()
+              > 0) {
         searchedSeatCount += event.seats.getSeatCount();
       }
       Response response =
           searchedSeatCount > MAX_SEATS_PER_EVENT
               ? createRejection("capacity_exceeded")
               : applyNormalizedWrite(index + ordinal * Booking.ORDINAL_UNIT, logTimeMillis, write);
-      freedSeatCount += response.getReleasedHold().getSeatsCount() + response.getRefundResult().getSeatsCount() + response.getExchangeResult().getFreedSeatsCount();
+      freedSeatCount +=
+          response.getReleasedHold().getSeatsCount()
+              + response.getRefundResult().getSeatsCount()
+              + response.getExchangeResult().getFreedSeatsCount();
       if (freedSeatCount > MAX_FREED_SEATS) {
         response = createRejection("capacity_exceeded");
       }

@@ -406,7 +406,9 @@ public sealed interface Command {
       writes.forEach(Transaction::checkWrite);
       Limits.checkRange(
           "the number of seats that writes take, block or unblock",
-          writes.stream().mapToLong(Transaction::countRequestedSeats).sum(), 0, Limits.MAX_TRANSACTION_SEATS);
+          writes.stream().mapToLong(Transaction::countRequestedSeats).sum(),
+          0,
+          Limits.MAX_TRANSACTION_SEATS);
     }
 
     @Override

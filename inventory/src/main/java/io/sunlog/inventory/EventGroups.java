@@ -4,16 +4,17 @@ import io.sunlog.inventory.Result.Done;
 import io.sunlog.inventory.Result.Rejected;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of events, which are never evicted. Their members derive from the events' settings.
- * Only the thread that applies commands changes them. It does so under the lock, which the methods that the pager calls take.
+ * Only the thread that applies commands changes them. It does so under the lock, which the methods
+ * that the pager calls take.
  */
 final class EventGroups {
   private final Map<String, Integer> limitsByGroup = new HashMap<>();

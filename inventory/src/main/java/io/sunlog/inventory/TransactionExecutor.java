@@ -39,7 +39,8 @@ final class TransactionExecutor {
       Result result =
           searchedCount > Limits.MAX_EVENT_SEATS
               ? TOO_MUCH_WORK
-              : executor.executeWrite(ReservationId.createId(index, results.size()), timeMillis, write);
+              : executor.executeWrite(
+                  ReservationId.createId(index, results.size()), timeMillis, write);
       freedCount += countFreedSeats(result);
       results.add(freedCount > Limits.MAX_TRANSACTION_SEATS ? TOO_MUCH_WORK : result);
       if (results.getLast().isRejection()) {
@@ -56,10 +57,13 @@ final class TransactionExecutor {
     return new Result.Aborted(results.size() - 1, results.getLast());
   }
 
-  /** The real work of a search depends on caches that differ between replicas, so this is a bound. */
+  /**
+   * The real work of a search depends on caches that differ between replicas, so this is a bound.
+   */
   private static int countSearchedSeats(EventStore events, EventCommand write) {
     Event event =
-        write instanceof Command.SeatRequest request && request.selection() instanceof SeatSelection.BestAvailable
+        write instanceof Command.SeatRequest request
+                && request.selection() instanceof SeatSelection.BestAvailable
             ? events.findEvent(write.eventId())
             : null;
     return event == null ? 0 : event.getSeats().getSeatCount();

@@ -120,7 +120,8 @@ class TransactionApiTest {
   @Test
   void refusesMoreThan10000RequestedSeats() throws IOException {
     String hold = "{'operation':'create_hold','event_id':'e','buyer':'ana','count':1000}";
-    Answer answer = sendWrite("/v1/transactions", "'writes':[" + (hold + ",").repeat(10) + hold + "]");
+    Answer answer =
+        sendWrite("/v1/transactions", "'writes':[" + (hold + ",").repeat(10) + hold + "]");
 
     assertThat(answer.status()).isEqualTo(400);
     assertThat(answer.getText("message")).contains("seats", "writes", "11000");

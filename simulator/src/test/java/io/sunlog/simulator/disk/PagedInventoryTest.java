@@ -473,7 +473,12 @@ class PagedInventoryTest implements SnapshotReader {
           new Command.Transaction(
               IntStream.range(first, first + 100)
                   .<Command.EventCommand>mapToObj(
-                      number -> new Command.CreateOrder("large", "b" + number, new SeatSelection.Named(new int[] {number}), ""))
+                      number ->
+                          new Command.CreateOrder(
+                              "large",
+                              "b" + number,
+                              new SeatSelection.Named(new int[] {number}),
+                              ""))
                   .toList()));
     }
     applyCommand(new Command.DeleteEvent("large", true));

@@ -1,6 +1,5 @@
 package io.sunlog.simulator.inventory;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.WriteIdentity;
@@ -15,6 +14,7 @@ import io.sunlog.simulator.campaign.RandomPresales;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -133,10 +133,16 @@ final class InventoryDifferentialTest {
 
     for (List<Request> writes : List.of(releases, Collections.nCopies(3, search.build()))) {
       int allowedCount = writes.size() - 1;
-      Response response = comparison.executeRequest(InventoryRequests.createTransaction(writes).toBuilder());
+      Response response =
+          comparison.executeRequest(InventoryRequests.createTransaction(writes).toBuilder());
       assertThat(response.getReason()).isEqualTo("capacity_exceeded");
       assertThat(response.getTransactionResult().getFailedWrite()).isEqualTo(allowedCount);
-      assertThat(comparison.executeRequest(InventoryRequests.createTransaction(writes.subList(0, allowedCount)).toBuilder()).getOutcome())
+      assertThat(
+              comparison
+                  .executeRequest(
+                      InventoryRequests.createTransaction(writes.subList(0, allowedCount))
+                          .toBuilder())
+                  .getOutcome())
           .isEqualTo(Outcome.OUTCOME_OK);
     }
   }

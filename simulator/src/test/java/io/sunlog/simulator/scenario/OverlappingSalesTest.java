@@ -1,6 +1,5 @@
 package io.sunlog.simulator.scenario;
 
-import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The real controller's grants on default settings. */
@@ -66,8 +66,9 @@ class OverlappingSalesTest extends Scenario {
     List<Duration> plain = measureTwoSales(0);
     List<Duration> withBaskets = measureTwoSales(0.05);
 
-    System.out.println("AB " + plain + " " + withBaskets);
-    assertThat(withBaskets).zipSatisfy(plain, (with, without) -> assertThat(with).isLessThanOrEqualTo(without.plusMillis(2)));
+    assertThat(withBaskets)
+        .zipSatisfy(
+            plain, (with, without) -> assertThat(with).isLessThanOrEqualTo(without.plusMillis(2)));
     healAndCheckHistory();
   }
 
@@ -126,7 +127,11 @@ class OverlappingSalesTest extends Scenario {
     Predicate<Operation> interval = runInterval(ofSeconds(5));
     load.stopLoad();
     return Stream.of("tokyo", "frankfurt")
-        .flatMap(region -> Stream.of(load.computePercentile(99, interval.and(isSaleWrite(region))), computeMedianRead(region, interval)))
+        .flatMap(
+            region ->
+                Stream.of(
+                    load.computePercentile(99, interval.and(isSaleWrite(region))),
+                    computeMedianRead(region, interval)))
         .toList();
   }
 

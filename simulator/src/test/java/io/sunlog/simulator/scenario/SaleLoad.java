@@ -1,8 +1,8 @@
 package io.sunlog.simulator.scenario;
 
-import io.sunlog.api.v1.Request;
 import static java.time.Duration.ofNanos;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
@@ -130,9 +130,7 @@ final class SaleLoad {
         cluster.submitRequest(
             gateway,
             write
-                ? sessions
-                    .get(gateway)
-                    .assignSequence(createWrite(eventId, seat, sale))
+                ? sessions.get(gateway).assignSequence(createWrite(eventId, seat, sale))
                 : InventoryRequests.getSeat(eventId, seat));
     operations.add(new Operation(region, write, home && sale, cluster.getNowNanos(), call));
     cluster.scheduleAction(
@@ -145,7 +143,9 @@ final class SaleLoad {
     }
     String prefix = eventId.substring(0, eventId.lastIndexOf('-') + 1);
     return InventoryRequests.createTransaction(
-        IntStream.range(0, SALE_EVENT_COUNT).mapToObj(number -> InventoryRequests.createOrder(prefix + number, "ann", seat)).toList());
+        IntStream.range(0, SALE_EVENT_COUNT)
+            .mapToObj(number -> InventoryRequests.createOrder(prefix + number, "ann", seat))
+            .toList());
   }
 
   private String drawRegion() {
