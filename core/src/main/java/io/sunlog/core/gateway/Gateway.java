@@ -156,6 +156,7 @@ public final class Gateway {
 
   /** Proposes the local command batches under new numbers, as a snapshot may hide their entries. */
   public void handleSnapshotInstall() {
+    router.recordSnapshotInstall();
     for (PendingBatch batch : batchesById.values()) {
       if (batch instanceof PendingCommandBatch commands && batch.startedLocally) {
         proposer.renumberBatch(commands);

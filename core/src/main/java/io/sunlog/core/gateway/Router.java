@@ -329,6 +329,16 @@ public final class Router {
                 });
   }
 
+  /**
+   * A snapshot brings no results, so reaching a sample by one does not show that this replica can
+   * answer its clients. The next sample must be reached by entries.
+   */
+  void recordSnapshotInstall() {
+    lagging = true;
+    sampledCommitIndex = Math.max(findClusterCommitIndex(), applier.getAppliedIndex() + 1);
+    sinceSample.restart();
+  }
+
   private void updateLag() {
     long clusterCommitIndex = findClusterCommitIndex();
     if (hasLeaderContact() && hasMissedCommits()) {

@@ -15,8 +15,8 @@ final class QueueDetector {
 
   private static final long MIN_QUEUE_DELAY_NANOS = Timeouts.MILLISECOND;
 
-  /** A delay of up to this part of the base response time counts as jitter. */
-  private static final int JITTER_DIVISOR = 20;
+  /** Noise of this part of the base response time is jitter, which that base includes. */
+  private static final int JITTER_DIVISOR = 40;
 
   /** A standing queue delays all requests of this period, and {@link #MIN_LATE_COUNT} or more. */
   private static final long MIN_LATE_PERIOD_NANOS = 12 * Timeouts.MILLISECOND;
@@ -27,10 +27,11 @@ final class QueueDetector {
   private static final int DRAIN_DIVISOR = 16;
 
   /**
-   * The base response time is the lowest median of this many consecutive responses. The lowest
-   * single one is so rare on a busy machine that nearly every response would count as late.
+   * The base response time is the lowest maximum of this many consecutive responses, which includes
+   * the path's jitter. The lowest single one is so rare on a busy machine that nearly every
+   * response would count as late.
    */
-  private static final int MEDIAN_SAMPLE_COUNT = 15;
+  private static final int BASE_SAMPLE_COUNT = 15;
 
   /** The base response time covers the last one to two such periods. */
   private static final long BASE_PERIOD_NANOS = 5000 * Timeouts.MILLISECOND;
@@ -39,7 +40,7 @@ final class QueueDetector {
   private static final long JUMP_DECAY_TIME_NANOS = 500 * Timeouts.MILLISECOND;
 
   private final WindowedMinimum base = new WindowedMinimum(BASE_PERIOD_NANOS);
-  private final long[] samples = new long[MEDIAN_SAMPLE_COUNT];
+  private final long[] samples = new long[BASE_SAMPLE_COUNT];
   private long sampleCount;
   private long lastSentNanos;
   private long lastResponseNanos;
@@ -57,22 +58,22 @@ final class QueueDetector {
 
   /** Returns the response time without a queue, or 0 before the first response. */
   long getBaseNanos() {
-    return sampleCount < MEDIAN_SAMPLE_COUNT ? samples[0] : base.getMinimum();
+    return sampleCount < BASE_SAMPLE_COUNT ? samples[0] : base.getMinimum();
   }
 
   /** Classifies a response that took {@code responseNanos} from {@code sentNanos}. */
   Verdict classifyResponse(long sentNanos, long responseNanos) {
-    samples[(int) (sampleCount++ % MEDIAN_SAMPLE_COUNT)] = responseNanos;
-    if (sampleCount % MEDIAN_SAMPLE_COUNT == 0) {
-      Arrays.sort(samples);
-      base.recordSample(samples[MEDIAN_SAMPLE_COUNT / 2], sentNanos);
+    samples[(int) (sampleCount++ % BASE_SAMPLE_COUNT)] = responseNanos;
+    if (sampleCount % BASE_SAMPLE_COUNT == 0) {
+
+      base.recordSample(Arrays.stream(samples).max().orElseThrow(), sentNanos);
     }
     updateJump(sentNanos, responseNanos);
     long baseNanos = getBaseNanos();
     if (responseNanos - baseNanos
         <= Math.max(
-            MIN_QUEUE_DELAY_NANOS + baseNanos / JITTER_DIVISOR,
-            Math.min(2 * repeatedJumpNanos, MAX_NOISE_NANOS))) {
+            MIN_QUEUE_DELAY_NANOS,
+            Math.min(2 * repeatedJumpNanos, MAX_NOISE_NANOS) - baseNanos / JITTER_DIVISOR)) {
       lateCount = 0;
       return Verdict.NO_QUEUE;
     }

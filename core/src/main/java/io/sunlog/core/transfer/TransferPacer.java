@@ -3,15 +3,17 @@ package io.sunlog.core.transfer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paces the requests to one source, so that the responses take only the bandwidth that other
  * traffic leaves (journal/background-transfers.md).
  *
  * <p>The rate grows exponentially until response times show a standing queue, and then falls by a
- * quarter. A queue anywhere on the path counts: at either replica's interface, between them, or at
- * the source's disk. A request asks for a millisecond's bytes, so no response is a long burst, and
- * the caller must pipeline its requests.
+ * quarter, unless the queue ends before that can be its cause. It approaches the same rate again
+ * slowly, as the queue grows for a round trip before the rate falls. A queue anywhere on the path
+ * counts: at either replica's interface, between them, or at the source's disk. A request asks for
+ * a millisecond's bytes, so no response is a long burst, and the caller must pipeline its requests.
  */
 final class TransferPacer {
   /** The most requests that await a response. A source must accept that many from each peer. */
@@ -38,13 +40,17 @@ final class TransferPacer {
   private static final int GROWTH_ROUND_TRIPS = 4;
 
   /** Growth is this many times slower near the rate that last caused a queue. */
-  private static final int PROBING_SLOWDOWN = 4;
+  private static final int PROBING_SLOWDOWN = 48;
+
+  /** The rates within this part below that one, and a third of it above, count as near. */
+  private static final double PROBING_MARGIN = 0.1;
 
   private static final int MIN_URGENT_WINDOW_REQUESTS = 2;
   private static final int MAX_URGENT_WINDOW_REQUESTS = 16;
 
   /** A pending request. {@code paced} is whether it had to wait, and so tests the present rate. */
-  record Permit(TransferPacer pacer, long sentNanos, int sizeBytes, boolean paced) {
+  record Permit(
+      TransferPacer pacer, long sentNanos, int sizeBytes, double bytesPerSecond, boolean paced) {
     /** {@code timed} is false if the response may be that of an earlier request. */
     void recordResponse(int responseBytes, boolean timed) {
       cancel();
@@ -57,9 +63,13 @@ final class TransferPacer {
     }
   }
 
+  private record Rates(
+      double bytesPerSecond, double congestedBytesPerSecond, long lastDecreaseNanos) {}
+
   private final ReplicaContext context;
   private final QueueDetector detector = new QueueDetector();
   private final boolean urgent;
+
   private final ReplicaContext.Stopwatch sinceRequest;
   private int pendingCount;
   private long pendingBytes;
@@ -73,6 +83,10 @@ final class TransferPacer {
   private long nextRequestNanos;
   private long lastDecreaseNanos;
   private boolean waiting;
+
+  /** The state before the last decrease, or null if that was undone or followed a timeout. */
+  private @Nullable Rates beforeDecrease;
+
   private int urgentWindowRequests = MIN_URGENT_WINDOW_REQUESTS;
 
   /** An {@code urgent} pacer has only a window of requests, and no rate. */
@@ -125,8 +139,9 @@ final class TransferPacer {
   /** Records a request for about {@code sizeBytes}. */
   Permit recordRequest(int sizeBytes) {
     long nowNanos = context.getNowNanos();
-    Permit permit = new Permit(this, nowNanos, sizeBytes, waiting);
+    Permit permit = new Permit(this, nowNanos, sizeBytes, bytesPerSecond, waiting);
     sinceRequest.restart();
+
     pendingCount++;
     pendingBytes += sizeBytes;
     // A late flush makes up for at most one interval.
@@ -140,7 +155,8 @@ final class TransferPacer {
 
   void recordTimeout() {
     urgentWindowRequests = 1;
-    decreaseRate();
+    beforeDecrease = null;
+    decreaseRate(bytesPerSecond);
   }
 
   private void adjustRate(Permit request, int sizeBytes, boolean timed) {
@@ -158,10 +174,18 @@ final class TransferPacer {
     QueueDetector.Verdict verdict =
         detector.classifyResponse(sentNanos, context.getNowNanos() - sentNanos);
     if (sentNanos - lastDecreaseNanos < 0) {
+      // A queue of this transfer would have lasted until the lower rate took effect.
+      if (verdict == QueueDetector.Verdict.NO_QUEUE && beforeDecrease != null) {
+        bytesPerSecond = beforeDecrease.bytesPerSecond();
+        congestedBytesPerSecond = beforeDecrease.congestedBytesPerSecond();
+        lastDecreaseNanos = beforeDecrease.lastDecreaseNanos();
+        beforeDecrease = null;
+      }
       return;
     }
     if (verdict == QueueDetector.Verdict.STANDING_QUEUE) {
-      decreaseRate();
+      beforeDecrease = new Rates(bytesPerSecond, congestedBytesPerSecond, lastDecreaseNanos);
+      decreaseRate(request.bytesPerSecond());
     } else if (verdict == QueueDetector.Verdict.NO_QUEUE && request.paced()) {
       increaseRate(request.sizeBytes());
     }
@@ -187,7 +211,8 @@ final class TransferPacer {
 
   private void increaseRate(int requestedBytes) {
     long growthNanos = MIN_GROWTH_TIME_NANOS + GROWTH_ROUND_TRIPS * detector.getBaseNanos();
-    if (bytesPerSecond * DECREASE_FACTOR < congestedBytesPerSecond) {
+    double excess = bytesPerSecond / congestedBytesPerSecond - 1;
+    if (excess > -PROBING_MARGIN && excess < PROBING_MARGIN / 3) {
       growthNanos *= PROBING_SLOWDOWN;
     }
     bytesPerSecond =
@@ -195,9 +220,10 @@ final class TransferPacer {
             bytesPerSecond + requestedBytes * NANOS_PER_SECOND / growthNanos, MAX_BYTES_PER_SECOND);
   }
 
-  private void decreaseRate() {
+  /** The rate has kept growing for a round trip after {@code causeBytesPerSecond}. */
+  private void decreaseRate(double causeBytesPerSecond) {
     lastDecreaseNanos = context.getNowNanos();
-    congestedBytesPerSecond = bytesPerSecond;
-    bytesPerSecond = Math.max(bytesPerSecond * DECREASE_FACTOR, minBytesPerSecond);
+    congestedBytesPerSecond = causeBytesPerSecond;
+    bytesPerSecond = Math.max(causeBytesPerSecond * DECREASE_FACTOR, minBytesPerSecond);
   }
 }

@@ -3,6 +3,7 @@ package io.sunlog.simulator.fuzz;
 import io.sunlog.archive.ArchiveFuzzTarget;
 import io.sunlog.node.storage.CompressedFeedFuzzTarget;
 import io.sunlog.node.storage.StorageFuzzTarget;
+import io.sunlog.node.storage.TransferFuzzTarget;
 import io.sunlog.node.transport.ConnectionFuzzTarget;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +18,7 @@ public final class FuzzRunner {
       List.of(
           "connection",
           "message",
+          "transfer",
           "inventory",
           "log",
           "feed",
@@ -61,6 +63,7 @@ public final class FuzzRunner {
       case "connection" -> new ConnectionFuzzTarget();
       case "archive" -> new ArchiveFuzzTarget();
       case "message" -> new MessageFuzzTarget();
+      case "transfer" -> new TransferFuzzTarget();
       case "inventory" -> new InventoryFuzzTarget();
       case "log", "feed", "snapshot", "snapshot-data", "identity" -> new StorageFuzzTarget(name);
       case "compressed-feed" -> new CompressedFeedFuzzTarget();

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.simulator.scenario.Messages.fetches;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,16 +9,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.message.TransferObject.StateUnit;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -184,6 +189,28 @@ class PagedStateTest extends Scenario {
         .isEqualTo(TOKYO_1);
     assertThat(cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED).replica()).isEqualTo(SEOUL);
     assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
+    healAndCheckHistory();
+  }
+
+  @Test
+  void learnerDelaysItsAttemptsWhileItsOnlySourceCannotRepairItsSnapshot() {
+    startWithOldEvent();
+    getReplica(SEOUL).wipeDisk();
+    saveSnapshots();
+    corruptOldEvent(TOKYO_1);
+    network.dropMessages(fetches(StateUnit.class));
+    for (int peer : getReplicasExcept(TOKYO_1, SEOUL)) {
+      network.cutLink(SEOUL, peer);
+    }
+    List<Envelope> refusals =
+        recordMessages(
+            hasType(Message.Refusal.class, refusal -> refusal.object() instanceof SnapshotFile));
+
+    getReplica(SEOUL).startProcess();
+    pollUntil("a refusal", () -> !refusals.isEmpty());
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(ProtocolEvent.SNAPSHOT_TRANSFER_STARTED)).hasSizeBetween(2, 12);
     healAndCheckHistory();
   }
 

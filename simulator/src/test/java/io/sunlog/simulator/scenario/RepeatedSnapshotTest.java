@@ -9,13 +9,11 @@ import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A distant gateway returns after 1 s, while the leader appends 500 records a second. */
 class RepeatedSnapshotTest extends Scenario {
   /** Each snapshot is obsolete before the gateway has installed it. */
   @Test
-  @ExpectedToFail(value = "HANG-105", withExceptions = AssertionError.class)
   void writesResumeAlthoughTheLogIsCompactedWithinARoundTrip() {
     isolateGatewayUnderLoad(2048);
 
