@@ -21,3 +21,19 @@ That test passed after the schedules changed, and is deleted. An independent tes
 
 HANG-105 now names the second cause. `RepeatedSnapshotTest.writesResumeAlthoughTheLogIsCompactedWithinARoundTrip` scripts it with a snapshot interval of 2 KiB, and is expected to fail.
 A variant needed 12.5 s and 178 installs for one write. With 32 KiB the test passes. It was not tried with default limits, and the two seeds of the rollback profile were not traced.
+
+## The last two seeds, and the fix
+
+Both were traced on 30b2e9ac.
+
+| Seed | Cause |
+|---|---|
+| 63000312 | Two restarted voters request the log of two replicas whose links have delays of 5.6 s each way. That is HANG-87 again |
+| 63018566 | An election ends after 5.3 s. The gateway then installs eight snapshots in 3.5 s, and uses no proxy until 0.2 s before the bound |
+
+The second trace showed that the repeated installs are not the cause. A gateway is in sync if it reaches each sampled commit index within 500 ms, and every install did that.
+It therefore proposed its writes itself, and the next snapshot hid their results.
+
+**Fixed.** An install marks the gateway as lagging, and it uses a proxy until entries take it to the next sample. `RepeatedSnapshotTest.writesResumeAlthoughTheLogIsCompactedWithinARoundTrip` passes with that change alone.
+
+Keeping the log for a minimum time would also end the installs, but only for links below some delay, and it loosens the bound on the disk. It was not built.

@@ -32,3 +32,9 @@ None known.
 
 ## Rerun
 Not run. The script's bytes alone take over 10 s.
+
+## Is it impossible?
+No such argument holds, so the row stays open. If a replica acknowledges only prefixes of the log, the bound follows from arithmetic: 14.4 MB take 11.5 s at 10 Mbit/s, whatever the transfer does.
+With `w` = 3 the same happens if two of three holders fail while the other six are far behind on slow links. But no promise requires prefixes.
+A lagging replica could fsync a new entry after a gap, as the entries in the gap already have their copies. Elections would then have to merge the logs of all voters, and reads to count such entries.
+That is another consensus protocol. The smaller change above, a read quorum that is stored ahead of the log, ends only the case of a large `w`.

@@ -1,0 +1,54 @@
+# One transfer protocol
+
+## Problem
+Seven transfers had their own messages, windows and timeouts. None resumed a snapshot, and a window of 8 MiB limited a link of 176 ms to 48 MB a second.
+
+## Options
+| Option | Decision |
+|---|---|
+| The log as a byte stream, so that every object is bytes | Rejected. The source needs a cursor for each peer, and a lost chunk restarts the stream |
+| The log as a chain of offered buffers | Rejected. One buffer must exceed the 22 MB in flight, in the source's memory |
+| **One `Download` whose offsets are bytes or indexes** | Chosen. It is the former log receiver; bytes are the case in which an offset's size is known. Entries keep their own `LogChunk`, which the codec validates |
+| An empty chunk for a missing object | Rejected. A unit's repair needs the source's applied index, so `Refusal` is a message |
+| The log tail too | Not done. It is pushed: `SlowHolderTest` requires that the rest of a response arrives without a further request, while the voter is paused or the holder leads, and its window keeps heartbeats flowing on a slow shared queue. Both prevent a loss. An urgent `Download` has neither property |
+
+| `core`, the first commit alone | Before | After |
+|---|---|---|
+| Messages | 58 | 45, and 8 kinds of object |
+| Time constants | 202 | 194 |
+| Lines; code lines | 38,405; 26,175 | 38,333; 26,100 |
+
+The review expected far fewer lines. Nine classes went, but every object now gets reordering, pipelining and retransmission, which most lacked, and resumption is new. `node` grew by 445 lines for the latter.
+
+## Resuming a snapshot
+| Option | Decision |
+|---|---|
+| Send the data files | Rejected. A file may be half unused |
+| Copy the shared ranges into the next attempt's file | Rejected. Copying 20 GB outlasts the source's retention of 10 s, which causes another attempt |
+| **A file for each attempt, and a manifest that refers to all** | Chosen. The source's layout is fetched beside the snapshot, so it costs no round trip |
+| Name a source's file by number, position and size | Wrong: a replaced disk repeats them. The layout adds the inode and birth time |
+
+Replicas lay out their files differently, so only the same source can resume. The receiver waits for it as long as the transfer has run, which at most doubles the time. What has arrived is known only in memory, so a restart of the receiver begins again.
+
+## Filling a long link
+`RebuildTest`: 176 ms with 4% of jitter. Every commit needs the source, whose acknowledgements share a queue with the snapshot. The usual write p99 is 34.6 ms. Each row adds to the one above, at 50 Mbit/s with seed 1, and leaves out the first 6 s.
+
+| Change | Share of the link | Write p99 |
+|---|---|---|
+| A window of 32 MiB, and the former pacer | 90% | 62.7 ms |
+| Decrease from the rate that caused the queue, and grow 24 times slower near it | 94% | 50.9 |
+| No allowance of 5% of the round trip | 93% | 42.7 |
+| (Rejected) half the allowance for noise; a quarter | 84%; never ends | 39.8 |
+| The base is the lowest maximum of 15 responses, not the lowest median; a quarter of that allowance | 92% | 38.4, but 46.4 with seed 4, and 78% of 1 Gbit/s |
+| Undo a decrease if the queue ends within the round trip | 93%, also of 1 Gbit/s | 41.3; 41.2 with seed 4 |
+| 48 times slower. The full allowance for noise, less 2.5% of the round trip | 92% | 39.5 |
+
+With the median, in-order delivery made the delay rise with the rate, which looked like a queue. Without the undo, one false verdict held the rate down for seconds.
+A smaller allowance for all noise cut the busy source of `TransferPacerTest` from over 2 to 0.86 MB a second. Growing 128 times slower gained nothing.
+
+The target of 5 ms is missed by a few milliseconds where commits share the queue: a queue shows only once it exceeds the jitter, and then grows for a round trip. Pausing between probes for tens of seconds would move those delays beyond the p99, but would also keep a false limit that long. It was not built.
+
+RESULTS
+
+## Other fixes
+A refused snapshot was requested again at once, in a loop of one round trip. Attempts are now 1 s apart, and the source is replaced unless each gets further.
