@@ -48,9 +48,11 @@ final class RemoteFeedReads {
   /** Completes the reads whose pages have arrived. */
   void flush() {
     reads.removeIf(
-        read ->
-            read.download().pollContent() instanceof byte[] page
-                && completeRead(read, FeedPageCodec.decodePage(page, read.page().fromIndex())));
+        read -> {
+          byte[] page = read.download().pollContent();
+          return page != null
+              && completeRead(read, FeedPageCodec.decodePage(page, read.page().fromIndex()));
+        });
   }
 
   /**

@@ -114,11 +114,12 @@ public final class SnapshotReceiver {
       startInstall(current.offer.snapshot(), current.offer.lastEntryDigest());
       installing = true;
       cancelTransfer();
-    } else if (current.resumption == null
-        && current.file.getNextOffset() > 0
-        && current.layout.pollContent() instanceof byte[] layout) {
-      current.resumption = new DiskRequest.ResumeSnapshot(current.source, layout);
-      context.submitDiskRequest(current.resumption);
+    } else if (current.resumption == null && current.file.getNextOffset() > 0) {
+      byte[] layout = current.layout.pollContent();
+      if (layout != null) {
+        current.resumption = new DiskRequest.ResumeSnapshot(current.source, layout);
+        context.submitDiskRequest(current.resumption);
+      }
     }
     return writtenBytes;
   }

@@ -70,10 +70,11 @@ public final class UnitRepairer {
   }
 
   public void flush() {
-    if (repair == null || !(repair.download instanceof Download download)) {
+    if (repair == null || repair.download == null) {
       return;
     }
-    while (download.pollChunk() instanceof Message.Chunk chunk) {
+    Download download = repair.download;
+    for (Message.Chunk chunk = download.pollChunk(); chunk != null; chunk = download.pollChunk()) {
       repair.chunks.add(chunk.data());
     }
     if (download.isComplete()) {
@@ -82,9 +83,8 @@ public final class UnitRepairer {
       context.submitDiskRequest(
           new DiskRequest.RepairUnit(repair.pager, repair.unit, repair.chunks));
     } else if (download.hasFailed()) {
-      repair.superseded |=
-          download.getRefusal() instanceof Message.Refusal refusal
-              && refusal.appliedIndex() > applier.getAppliedIndex();
+      Message.Refusal refusal = download.getRefusal();
+      repair.superseded |= refusal != null && refusal.appliedIndex() > applier.getAppliedIndex();
       switchSource(repair);
     }
   }

@@ -75,27 +75,27 @@ final class FeedTransfers implements Closeable {
 
   /** Returns null if the fetched records are not stored. */
   Message.@Nullable TransferMessage createReply(Message.Fetch fetch) throws IOException {
-    switch (fetch.object()) {
+    return switch (fetch.object()) {
       case TransferObject.FeedGap(IndexSet.Range gap) -> {
         FeedExtent extent = findExtent(gap);
-        return extent == null ? null : new Message.Offer(new TransferObject.FeedPart(extent));
+        yield extent == null ? null : new Message.Offer(new TransferObject.FeedPart(extent));
       }
       case TransferObject.FeedPart(FeedExtent extent) -> {
         byte[] data = readChunk(extent, fetch.offset(), fetch.maxBytes());
-        return data.length == 0
+        yield data.length == 0
             ? null
             : new Message.Chunk(fetch.object(), fetch.offset(), extent.sizeBytes(), data);
       }
       case TransferObject.FeedPage(long fromIndex, int maxCount, int maxBytes) -> {
         List<AppliedEntry> records = feed.readRecords(fromIndex, maxCount, maxBytes).records();
         if (records.isEmpty()) {
-          return null;
+          yield null;
         }
         byte[] page = FeedPageCodec.encodePage(records, TransferObject.FeedPage.MAX_BYTES);
-        return new Message.Chunk(fetch.object(), 0, page.length, page);
+        yield new Message.Chunk(fetch.object(), 0, page.length, page);
       }
       default -> throw new IllegalArgumentException(fetch.object() + " is no part of the feed");
-    }
+    };
   }
 
   /** Verifies and returns the part of {@code gap} in the segment with its last index, or null. */

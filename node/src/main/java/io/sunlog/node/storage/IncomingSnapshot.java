@@ -192,12 +192,12 @@ final class IncomingSnapshot implements Closeable {
 
   /** Keeps the present attempt's content for later ones, if its layout is known. */
   private void endAttempt() throws IOException {
-    if (attempt == null || !(attempt.layout instanceof SnapshotLayout layout)) {
+    if (attempt == null || attempt.layout == null) {
       discardAttempt();
       return;
     }
     long offset = 0;
-    for (Extent extent : layout.extents()) {
+    for (Extent extent : attempt.layout.extents()) {
       ExtentMap target =
           contentBySourceFile.computeIfAbsent(extent.fileNumber(), _ -> new ExtentMap());
       attempt.content.copyRange(offset, extent.length(), target, extent.offset());
@@ -217,7 +217,8 @@ final class IncomingSnapshot implements Closeable {
     ExtentMap shared = new ExtentMap();
     long offset = 0;
     for (Extent extent : layout.extents()) {
-      if (contentBySourceFile.get(extent.fileNumber()) instanceof ExtentMap stored) {
+      ExtentMap stored = contentBySourceFile.get(extent.fileNumber());
+      if (stored != null) {
         stored.copyRange(extent.offset(), extent.length(), shared, offset);
       }
       offset += extent.length();

@@ -26,7 +26,7 @@ public final class FeedPageCodec {
     output.writeFixedLong(records.getFirst().entry().getTerm());
     for (AppliedEntry record : records.subList(0, records.size() - (omitsLast ? 1 : 0))) {
       writeArray(record.entry().getEncoded(), output);
-      output.writeVarLong(record.disposition().ordinal());
+      output.writeVarLong(DISPOSITIONS.indexOf(record.disposition()));
       writeArray(record.result(), output);
     }
     output.writeFixedLong(0);
