@@ -46,7 +46,7 @@ In all 27 cases of three sales, three faults and three moments, the sale's p90 w
 
 Tokyo's writes stayed at 215 ms, the survivors' floor plus 7, for 7 s after its replicas had restarted. They were voters after 2.1 s, and caught up 5.1 s later.
 The leader in Seoul was the last choice as a source, so they fetched from Virginia, and a background transfer's rate grows by a factor of e in 200 ms plus four round trips.
-In the simulator that takes 5.4 s, and 2.8 to 4.0 s from the leader. Up to 2 s of that is the leader's spreading of the last entries, which protects capped links (`BandwidthTest`) and stays.
+In the simulator that takes 5.4 s, and 2.8 to 4.0 s from the leader, which is now the source if it is over 50 ms nearer than every follower. Up to 2 s of that is the leader's spreading of the last entries, which protects capped links (`BandwidthTest`) and stays.
 
 ## Unknown outcomes after a quorum outage
 

@@ -106,6 +106,21 @@ class FailoverTest extends Scenario {
     assertFirstCommitWithin(ofMillis(maxMillis));
   }
 
+  /** The nearest follower is in Virginia, from where the 9 MB would take over 5 s. */
+  @Test
+  void restartedRegionCatchesUpFromTheNearbyLeader() {
+    builder.setSegmentBytes(1 << 20).setPolicy(TuningPolicy.AUTOMATIC);
+    startCluster();
+    startRecordLoad(SEOUL, ofMillis(2), 5000);
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+    cluster.runFor(ofMillis(3500));
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, TOKYO_2);
+    cluster.runFor(ofMillis(4250));
+
+    assertThat(sellSeat(SEOUL, SEAT).getLatency()).isLessThan(ofMillis(40));
+  }
+
   @Test
   void stallOfOneFollowerDelaysNoElection() {
     startLoadedCluster(TOKYO_1);
