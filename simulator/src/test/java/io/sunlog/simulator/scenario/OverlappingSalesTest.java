@@ -66,6 +66,7 @@ class OverlappingSalesTest extends Scenario {
     List<Duration> plain = measureTwoSales(0);
     List<Duration> withBaskets = measureTwoSales(0.05);
 
+    assertThat(load.countCompletedBaskets()).isGreaterThan(10);
     assertThat(withBaskets)
         .zipSatisfy(
             plain, (with, without) -> assertThat(with).isLessThanOrEqualTo(without.plusMillis(2)));

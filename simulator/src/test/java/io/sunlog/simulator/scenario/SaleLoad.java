@@ -84,6 +84,14 @@ final class SaleLoad {
     basketShare = share;
   }
 
+  /** Returns the number of baskets that bought their seats. */
+  long countCompletedBaskets() {
+    return operations.stream()
+        .map(Operation::call)
+        .filter(call -> call.isOk() && call.getResponse().hasTransactionResult())
+        .count();
+  }
+
   /** Stops the arrivals, and runs until all that will have an outcome do. */
   void stopLoad() {
     rate = 0;
