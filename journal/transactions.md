@@ -28,7 +28,7 @@ They do not. On a loaded machine, applying one transaction took:
 | The same with scattered seats, events of 1.1 million seats | 143–156 ms |
 | 100 best-available searches, a fragmented event of 10 million seats | 255 ms |
 
-A transaction now takes at most 10,000 seats, frees at most 10,000, and searches events of at most 10 million seats in total. The worst case under these limits has not been measured. Scaling the table gives about 30 ms.
+A transaction now takes at most 10,000 seats, frees at most 10,000, and searches events of at most 10 million seats in total. Under these limits, 100 holds of 100 scattered seats take a median of 15–20 ms of CPU time, committed or undone. The slowest of 8 samples, in a new JVM, took 50.2 ms, so the target of 50 ms has no margin. The stall of concurrent writes has not been measured. The next step is a limit of 5,000 seats.
 
 ## Measurements
 
