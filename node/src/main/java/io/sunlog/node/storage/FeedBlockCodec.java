@@ -29,7 +29,7 @@ final class FeedBlockCodec implements AutoCloseable {
   private final FeedDictionary dictionary;
   private final ByteCursor[] columns;
   private final byte[] joinedContent;
-  private final WriteBuffer buffer = new WriteBuffer();
+  private byte[] output = {};
 
   FeedBlockCodec(FeedDictionary dictionary, int maxContentBytes) {
     this.dictionary = dictionary;
@@ -89,7 +89,10 @@ final class FeedBlockCodec implements AutoCloseable {
     for (ByteCursor source : sources) {
       maxBytes += COLUMN_HEADER_BYTES + Zstd.compressBound(source.position);
     }
-    ByteBuffer block = buffer.acquireBuffer(Math.toIntExact(maxBytes));
+    if (maxBytes > output.length) {
+      output = new byte[Math.toIntExact(maxBytes)];
+    }
+    ByteBuffer block = ByteBuffer.wrap(output);
     int start = Records.beginRecord(block);
     block.putInt(Records.computeChecksum(ByteBuffer.wrap(content), 0, length));
     block.put((byte) sources.length);
@@ -97,11 +100,11 @@ final class FeedBlockCodec implements AutoCloseable {
       int offset = block.position() + COLUMN_HEADER_BYTES;
       int frameBytes =
           compressor.compressByteArray(
-              block.array(), offset, block.limit() - offset, source.array, 0, source.position);
+              output, offset, block.limit() - offset, source.array, 0, source.position);
       block.putInt(source.position).putInt(frameBytes).position(offset + frameBytes);
     }
     Records.endRecord(block, start);
-    return Arrays.copyOf(block.array(), block.position());
+    return Arrays.copyOf(output, block.position());
   }
 
   /** Returns the {@code length} bytes of content in {@code block}, or null if it is corrupt. */

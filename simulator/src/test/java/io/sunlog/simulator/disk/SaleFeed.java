@@ -85,7 +85,7 @@ public final class SaleFeed {
   }
 
   private FeedRecord createBatch() {
-    long firstIndex = entries.size() + 1;
+    long firstIndex = entries.size() + 1L;
     CommandBatchBuilder batch = new CommandBatchBuilder();
     FeedRecordBuilder results = new FeedRecordBuilder();
     int commandCount = random.nextBoolean() ? 1 : random.nextInt(1, 16);
