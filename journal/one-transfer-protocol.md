@@ -48,7 +48,21 @@ A smaller allowance for all noise cut the busy source of `TransferPacerTest` fro
 
 The target of 5 ms is missed by a few milliseconds where commits share the queue: a queue shows only once it exceeds the jitter, and then grows for a round trip. Pausing between probes for tens of seconds would move those delays beyond the p99, but would also keep a false limit that long. It was not built.
 
-RESULTS
+| The final pacer in the simulator | Share of the link; after 6 s | Write p99 above normal; after 6 s |
+|---|---|---|
+| 2 GB at 1 Gbit/s | 73%; 94% | 5.0 ms; 5.8 ms |
+| 100 MB at 50 Mbit/s, four seeds | 84 to 86%; 92 to 95% | 5.4 to 8.2 ms; 4.2 to 5.5 ms |
+
+On real processes, three replicas, the relay and the load generator shared three cores. They ran `workloads/rebuild.yaml` at 2,000 operations a second, with a snapshot of 4.1 GB.
+Each row is one run, and void as a latency measurement, because the generator was about 3 ms late. The p99 is that of each 5 s of Tokyo's sale writes.
+
+| Pacer | From the offer to the install | Share of 1 Gbit/s | Write p99 before; during |
+|---|---|---|---|
+| The median as base, no undo | 76 s | 43% | 46 to 50; 49 to 70 ms |
+| The maximum as base, and the undo | 56 s | 59% | 48 to 66; 50 to 75 ms |
+| Final | 54 s | 62% | 45 to 50; 48 to 57 ms |
+
+In the second run a queue formed at about 100 MB a second, below the cap. Whether the CPU, the source's disk or the relay caused it was not determined. The times include the ramp and the install's verification of the file.
 
 ## Other fixes
 A refused snapshot was requested again at once, in a loop of one round trip. Attempts are now 1 s apart, and the source is replaced unless each gets further.
