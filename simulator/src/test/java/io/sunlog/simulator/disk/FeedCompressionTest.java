@@ -285,8 +285,8 @@ class FeedCompressionTest {
             () -> {
               try {
                 if (examinedCount.get() >= countFirstSegmentCommands()) {
-                  disk.flipBit(SEGMENT, 1000, 0);
-                  fixture.storage.readFeed(1, 100, 1 << 20);
+                  disk.flipBit(SEGMENT, 5000, 0);
+                  fixture.storage.readFeed(1, 1000, 1 << 20);
                   repaired.set(true);
                 }
               } catch (IOException e) {
@@ -295,7 +295,7 @@ class FeedCompressionTest {
             });
 
     assertThat(repaired).isTrue();
-    assertThat(disk.getFileSize(SEGMENT)).isLessThanOrEqualTo(1000);
+    assertThat(disk.getFileSize(SEGMENT)).isBetween(1000, 5000);
     assertThat(disk.listFiles()).noneMatch(name -> name.contains("compressed"));
     checkStoredEntries(fixture);
   }

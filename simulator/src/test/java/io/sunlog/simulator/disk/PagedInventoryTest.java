@@ -271,6 +271,8 @@ class PagedInventoryTest implements SnapshotReader {
         var _ = readById("e" + (id - 1) / 501, kind, id);
       }
     }
+    // The loop has displaced the first answer.
+    var _ = readById("e0", ReservationKind.ORDER, 2);
     PendingCommands pending = inventory.createPendingCommands();
     byte[] refund = CommandCodec.encodeCommand(new Command.RefundOrder("e0", "buyer-0", 2));
     pending.addCommand(1, refund);
