@@ -1,5 +1,6 @@
 package io.sunlog.server;
 
+import io.sunlog.api.v1.GetStatusRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,6 +85,21 @@ class UnaryCallTest {
     client.cancelCall(streamId);
     client.exchangeSettings();
     assertThat(submission.abandoned().getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void cachedStatusHasTheFieldsOfAFreshOne() throws Exception {
+    var stub = SunlogGrpc.newBlockingStub(fixture.connectGrpc(null));
+    var cachedRequest = GetStatusRequest.newBuilder().setCached(true).build();
+    var first = stub.getStatus(cachedRequest).getStatus();
+
+    Response cached = stub.getStatus(cachedRequest);
+    Response fresh = stub.getStatus(GetStatusRequest.getDefaultInstance());
+
+    assertThat(cached.getClockToken()).isNotEmpty();
+    assertThat(cached.getStatus().getWallClockMicros()).isNotEqualTo(first.getWallClockMicros());
+    assertThat(cached.getStatus().toBuilder().clearWallClockMicros().build())
+        .isEqualTo(fresh.getStatus().toBuilder().clearWallClockMicros().build());
   }
 
   @Test
