@@ -110,11 +110,12 @@ def main():
         os.environ["SUNLOG_REPLICA_JAVA_OPTIONS"] = f"{server_options} {extra_options}"
         command = [options.sunlog, "cluster", "up", "--dir", directory, "--topology", topology]
         command += ["--base-port", str(options.base_port), "--gateways", "1", "--secure"]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         try:
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
             compare_targets(directory, json.loads((directory / "cluster.json").read_text()), options)
         finally:
-            subprocess.run([options.sunlog, "cluster", "down", "--dir", directory], check=True, stdout=subprocess.DEVNULL)
+            command = [options.sunlog, "cluster", "down", "--dir", directory]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
 if __name__ == "__main__":

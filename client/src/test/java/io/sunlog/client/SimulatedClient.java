@@ -47,7 +47,13 @@ final class SimulatedClient {
         new Dispatcher(
             options,
             new ConnectionFactory(
-                options.getTransport(), options.getConnectionLimits(), loop, loop, null, false, false),
+                options.getTransport(),
+                options.getConnectionLimits(),
+                loop,
+                loop,
+                null,
+                false,
+                false),
             (endpoint, listener) -> replicas.get(endpoint.port() - 1).openConnection(listener));
     for (int routingKey = 0; routingKey < 2; routingKey++) {
       var state = new SessionState("client-" + routingKey, 1);

@@ -1,6 +1,5 @@
 package io.sunlog.server;
 
-import io.sunlog.api.v1.GetStatusRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;
 import io.sunlog.api.v1.GetSeatRangeRequest;
+import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.core.model.request.Request;
