@@ -60,3 +60,24 @@ The stub is a miss. Its calls wait in its own queue and in the socket until they
 | HANG-27 | The case of the name varies each second, which misses the JVM's cache. Its reader of `jdk.net.hosts.file` rejects other spellings, so that file is read directly |
 | A load balancer | The client finds a ready replica on a new connection before it leaves the old one. Reconnecting blindly would fail pinned calls and move every attempt during an election |
 | A full pipe | `serve` replaces standard error with a bounded queue. An asynchronous appender would have missed uncaught exceptions and the final error message |
+
+## The congestion rule
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+One rule (`WorkLimit`) governs admission: **a congested queue holds no more work than it has completed within its target latency.**
+Congestion ends 2 s after the limit last held work back. Few completions lower a limit only while half of it is in use.
+
+Messages between replicas are handled before clients' requests, heartbeats have their own
+connections, and `/v1/status` does not pass through the protocol thread.
+
+## The expected time of a command
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+| Command | Expected time | Admitted at once |
+|---|---|---|
+| The state machine estimates it, as the inventory does for buyers' commands | That estimate, or the measured mean if it is higher | All that fit |
+| Any other | The recent mean of its kind: the same first byte, and a length with the same power of two | 16, plus 2 for each recently executed one of its kind. While that is used up, the next 256 give 12 each |
+
+Costly commands that have no estimate, and closely follow many cheap ones of their kind, therefore get one large window.

@@ -53,3 +53,18 @@ Opaque bytes cannot be compared unless equal states write equal ones, so an embe
 
 The test of LOSS-130 kept the epoch's id, which no log of e15b2a44 has, and now erases it. `FeedTest` required the deleted prefix of version 1 to be absent, which is OTHER-36 itself.
 A wrong guess: the first fix looked only at the identity's version, and missed a converted feed under a later identity.
+
+## The exact rules
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+Until then a term and an index do not identify an entry. So a starting replica sends no heartbeat before it has compared its log with its peers',
+by the digest of the entry at their last shared position, from the log or the feed. The first matching row applies:
+
+| Comparison | The replica |
+|---|---|
+| A peer that serves requests matches, or conflicts | Starts, or stops as fenced |
+| A peer conflicts, and does not itself conflict with `e` replicas | Waits, because either side can have an acknowledged write |
+| `e` peers match; or `e - 1` do, and all have a result or 4 s have passed | Starts |
+
+An empty log matches every log. A peer that stores none of the needed entries counts as absent.

@@ -45,3 +45,15 @@ Five voters that stall for 2.2 or 2.8 s took 10.4 and 12.9 s with leases on, and
 
 **HANG-25 stays open.** The candidate that outranks all peers no longer waits for their reports, without which stalls of 300 ms took 10.1 s. Before that change, its writes resumed after 14.9 s instead of 19, since a silent voter keeps its rank for the shared allowance. The wait for absent holders still takes 9.5 s of that.
 Counting whole stalls if four peers' clocks confirm them gave an election after 9.8 s, and writes still later than 10 s. It also let a jump of those five clocks shorten that wait and the withholding, so it was removed.
+
+## The silence timeout
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+A leader is suspected after 250 ms without its messages. On busy machines an election would only add to each stall, so these rules lengthen that.
+
+| Evidence | Effect |
+|---|---|
+| A gap between this leader's messages | The timeout is about twice its longest gap, until it has had none for 30 s |
+| A long tick of the follower itself | It counts for at most 20 ms of silence. The timeout is at least 5 times its excess over 40 ms, up to 3 s, with a half-life of 5 s, as far as a peer reports the same. For that long a silent voter also keeps its rank. That also delays the pre-vote, unless the leader's process has ended |
+| A suspect's next heartbeat shows that it had only stalled | The timeout is at least 500 ms for 10 s |

@@ -143,3 +143,44 @@ A second run with trimming is left out, because another job shared its machine.
 | 5000 | 107 | 28 | 56; 71 |
 
 A trim took 7 ms at the median, and up to 95 ms. Rejected: it saves about 6 ms once for each kill, and may cost milliseconds in every sale.
+
+## The exact rules of both elections
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+- A replica withholds its vote for 1 s after its own start and, while its `leases` setting is on, for one lease after a leader's message.
+  Stalls prolong that on the capped clock. So after 1 s without a leader, or a stall of its own, it makes no more promises, and votes once both its monotonic clocks and a peer's heartbeats show another 3 s.
+- It never votes in the term in which it started, so votes need not be stored.
+- A candidate needs a pre-vote from `e` replicas before it raises its term. A pre-vote changes no
+  state, and is granted after 0.6 s without a leader. The best candidate asks after 0.7 s.
+- A voter answers an early request when its withholding ends.
+- A candidate that has suspected its leader skips one term, whose votes a fast ballot may be spending.
+- Of the voters in contact with `e` healthy replicas, the one with the most up-to-date log campaigns
+  first; of equal logs, the one nearest to the last leader. The next waits 1.3 s longer, and each
+  further one another 0.3 s. Heartbeats name the best candidate that their sender knows, so two that
+  cannot reach each other agree on the order.
+- The wait also counts from when a replica reached `e` healthy ones, plus a round trip and 0.2 s for the others to report the same, unless it outranks all peers.
+  Without a leader, a loss of contact of under 3 s suspends it and does not restart it.
+- A peer has stalled if two of its replies were 0.5 to 6 s apart. That counts for twice as long plus 0.5 s, up to 6 s, and only at a replica that has no leader and has lacked contact with `e` in the last second.
+  Such a peer keeps its rank and counts among the `e`. Twice the longest stall is added to each rank's wait, a pre-vote's validity and an election's timeout.
+- Of equal logs, that of a replica which has itself stalled in the last 3 s ranks last.
+- A candidate that a better one asks for a pre-vote delays its own vote by a round trip and 0.2 s, once for each peer and term.
+- The wait begins again with each new term, and each failed election adds 0.5 s to it, up to 2 s. A candidate also waits until 1 s after its own vote is durable.
+- A replica yields the election to `e` others if it has just stepped down, counts as slow for a backlog, or its disk writes take
+  100 ms longer than twice theirs. It campaigns only after 3 s without a leader, if no electable peer has all of its log.
+- Bytes of an unfinished message count as a leader's message while its heartbeats say that it leads, and the follower replies to them.
+
+| Step | Rule |
+|---|---|
+| Suspicion | A voter suspects its leader when the leader's data stream has closed; the nearest follower also needs a failed reconnection. It also does so after the silence timeout. A heartbeat reports the suspicion at once. It ends with a leader's message, a new term, or 1 s of silence |
+| Handoff | While the log ends in a handoff, the suspect is its target, and gets one round trip more |
+| Start | A replica that has enough suspicions, none older than 250 ms, votes for the best log among them in the next term, and sends that vote to all. A ballot names the term, the candidate, its last entry and every boot id. Other replicas join the ballot that they receive |
+| Enough | N - 1. Or `e`, if another voter's stream has closed, it has not replied for 250 ms, its round trip is 500 ms or more, or its suspicion is overdue: after 350 ms plus a round trip, and at least 500 ms |
+| Vote | It needs every condition of an ordinary vote but the end of the withholding, and the boot ids that the voter knows. It spends the term's one vote, is sent once the term is durable, and says whether its sender still withholds |
+| Win | The candidate needs N - 1 votes for one ballot, or `e` that withhold nothing. It appends nothing before |
+| Fallback | Without N - 1 available voters, `e` votes of any kind count as a pre-vote. The ordinary vote begins when the candidate's withholding ends |
+| Retry | If a follower has received a later entry than the ballot's, the suspected leader is alive. Unless the ballot can still win, it starts a ballot for itself in the next term |
+| Failure | A fast term neither ends the withholding nor delays the ordinary election, and its votes never count there |
+
+A gateway resends its writes to the candidate as soon as it has voted, in either kind of election. A replica that may be about
+to win keeps them outside its log. It sends the first 256 with its first entry, and twice as many in each further step.

@@ -51,3 +51,11 @@ in that case, and those records could belong to a history that `sunlog recover` 
 In `FeedHistoryTest`, on simulated time, a follower that every commit needs fetches 8 MiB through an
 interface of 2 MiB/s. That takes 5.1 s, and the slowest write rises from 12.0 to 16.6 ms. A read through
 a peer is not paced, because a client waits for it; its replies are limited to 256 KiB.
+
+## The feed before a snapshot transfer
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+| Rule | Details |
+|---|---|
+| Before a snapshot transfer | The replica writes its committed entries to its feed. Those are its entries of the snapshot's term, or of an earlier term up to that term's end, which heartbeat replies report. With uncommitted entries of several terms, it asks its peers for each term's end, and waits up to 1 s. Peers record the last 16 terms, and the last 4 that each replica has reached; after an install, a replica copies the ends of the last 16 from them |

@@ -35,3 +35,17 @@ No repair ends before the cluster version has risen, or within 2 s of the start.
 `VolumeRollbackTest.holderThatLostTheSaleDoesNotCompleteTheRepairUnderAnOutdatedMark` (four cases), `repliesOfAllPeersDoNotCompleteTheRepairIfTwoAreWiped` and `PersistentMarkTest.markIsWrittenAgainAfterAnError` failed before the fix.
 Two cases of `ConnectedHolderTest.writesResumeAfterRollbackWithoutReboot` demanded the unsafe repair. They are now expected to fail, and a new test requires that their sale survives.
 Planted bugs: `repair-counts-unreliable-peers`, `repair-counts-starting-peers`. Script: `rollback/wiped_peer_completes_repair.py`.
+
+## Why the watermark is only a lower bound
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+The first condition does not depend on the watermark, which is only a lower bound of the lost state:
+
+| The watermark is outdated by | What it can lack |
+|---|---|
+| A crash between the log's fsync and the watermark's | One write, which was not acknowledged |
+| A run on another machine, or with another runtime directory | Everything from that run |
+
+A start cannot distinguish these from a current watermark. So with fewer than `e` reliable peers, the replica waits for them, a rejoin or a recovery, even if it has every entry.
+A peer that is rolled back, and that nothing has flagged after 2 s, counts as reliable. Beside an outdated watermark, it is one of the `b` rollbacks, and this replica one of the `f`.

@@ -66,3 +66,31 @@ In the second run a queue formed at about 100 MB a second, below the cap. Whethe
 
 ## Other fixes
 A refused snapshot was requested again at once, in a loop of one round trip. Attempts are now 1 s apart, and the source is replaced unless each gets further.
+
+## The exact rules
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+The leader tells a follower to catch up if it lacks compacted entries, or more than 1 MiB of committed ones. The target of a handoff gets the latter from the leader.
+
+1. The follower picks a source: the nearest follower that serves requests and is ahead of it, or the leader if that is over 50 ms nearer.
+   A source is replaced after 3 s without progress. Up to `f` are replaced because the lag behind them has grown in 2 s.
+2. The source offers its snapshot if it has compacted the first entry, or if the snapshot is 16 MiB smaller than
+   the log that it replaces. It keeps that snapshot and the log after it, within the log's bound.
+3. The follower fetches the source's committed entries. Both must be in the same term.
+4. The leader sends the rest, spread over up to 2 s.
+
+The transfer ends early if the leader starts to send those entries itself.
+A replica that has not reached its peers' leader for 1 s fetches their commits in the same way, so that its change feed stays current.
+
+The catch-up is urgent while fewer than `w` other voters keep up. The leader then sends its own log at once,
+unless a snapshot is needed or 16 MiB smaller. Up to `f` sources are then replaced if they send less than 4 MiB in 1.5 s.
+
+The receiver asks for a millisecond's bytes at a time, and raises the rate from 1 MiB a second until its response times show a
+standing queue: 1 ms above the path's jitter, or above the noise of a busy machine. It then lowers the rate by a quarter, and approaches that limit slowly. The decrease is undone if the queue ends within a round trip.
+The rate stays above 128 KiB a second, and for entries above twice the log's growth, so that a catch-up ends.
+
+Lost requests are repeated after 1 s, then 2 and 4 s, and a source has failed after 3 s. The bytes of an unfinished chunk, and the answers to earlier requests, count as progress.
+
+Only its source can resume a snapshot, so a catch-up that is not urgent waits for that source as long as the transfer has run.
+If the source has meanwhile restarted or deleted the snapshot, the receiver takes its latest one and skips the ranges that the two share. Attempts after a refusal are 1 s apart. A restart of the receiver starts the transfer again.

@@ -27,3 +27,13 @@ connection carries only heartbeats, so on a real network its congestion window m
 ## What failed
 Resending a failed relay's entries at once. Under a cap of 100 Mbit/s that burst raised a commit from 36 to 50 ms
 (`BandwidthTest`). They are now released like a returning follower's backlog.
+
+## The exact rules
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+| Subject | Rule |
+|---|---|
+| Start | 8 KiB are in flight to the follower. `w` other followers, none of them farther, get their entries directly, so no commit waits for it even after one failure. Its relay is a serving voter within 1/16 of its round trip to the leader |
+| Direct messages | The leader's heartbeat appends, and all acknowledgements. A relayed append is not a leader's message, so it prolongs no lease and delays no election |
+| Failure | A follower drops a relayed append that does not continue its log. Once its relay's stream has closed, or its acknowledgement or its relay's is 64 ms late, the leader sends the entries again directly, spread over up to 2 s unless commits need them, and uses no relay for it for 3 s. That follower's clients wait once for at least a round trip and those 64 ms |

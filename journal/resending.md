@@ -41,3 +41,35 @@ A write that is not lost now waits for its own gateway to catch up, for at most 
 | Stalls, narrow | 1,758 / 4,571 | 511 / 2,228 |
 
 Copies help only where they are free, and lag usually shows that they are not.
+
+## The exact rules of proxies and resends
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+A gateway that is a learner, lags by more than 500 ms in its log or 2 s in applying it, or has a failed or slow link to the leader proxies
+whole batches, one hop, to the nearest peer that has none of these faults. The leader is the last choice,
+as its replies queue behind the entries that the gateway has missed. Without such a peer, a gateway that does not reach the leader
+takes any voter that does, also for client ids, operators' requests and its catch-up. It prefers another proxy once a request has timed out at its own, or that has only refused batches for 2.5 s.
+It returns to such a proxy only for lack of a better one, and makes such a change at most once in 5 s.
+
+A proxy offers a result of 4 MiB or more as a transfer, up to 8 at a time, and the batch does not time out while it arrives.
+A replica that installs a snapshot uses a proxy until it keeps up by entries, because a snapshot brings no results.
+A proxy sends 8 such results at a time, and answers `overloaded` beyond that.
+
+The lag is measured against the other followers' heartbeats too, since the leader's appends may be in a queue. After any loss of
+contact, a replica that has missed commits lags until it has applied them. After a handoff entry
+it waits up to 1 s for the target first, and in a new term 500 ms for the winner. If the leader is silent, the peer's last message from it must be
+at least 100 ms newer than the gateway's, so a failed leader causes no proxying.
+
+A gateway sends an unanswered batch again after 300 ms plus two round trips to its farthest peer (1 s at most), plus 1 ms for each kB.
+Each answer to a batch that it sent earlier on the same route restarts that timeout, until a later one has been answered.
+So a queue causes no resend. The leader appends a batch number once, and a proxy admits a batch once.
+
+| Case | Rule |
+|---|---|
+| No reachable leader | Writes wait, and leave as soon as there is one |
+| A new term | Writes leave again at once, when the gateway has voted or knows the leader |
+| A full queue of proposals | It frees an eighth of its bytes: resent copies, and then the oldest proposals of the largest shares. Their gateways resend them |
+| A new route | Reads follow it at once if only the gateway has tried them, or their route has lost the leader. The first resend of a write stays on its route if that still reaches the leader, as another route makes another entry |
+| A proxy, or a snapshot install | The batch gets a new number, since its first entry may already be applied there |
+| A proxy's timeout | A batch of writes keeps its age, so the proxy stops resending when the gateway has answered `unknown` |

@@ -42,3 +42,12 @@ and `ConnectedHolderTest.saleSurvivesRollbackBesideAnUnreliableHolder`.
 Peers could record each start before it becomes a voter, which would prove a watermark current. The six would have to be among those peers, so a start would need more than the six of today,
 or these rows would end only where one of the recorders is present. Any six of eight peers do include one of the six reliable ones, so **this is a design that may end both rows**, and HANG-87 after a process restart.
 It was not modelled or built. These two rows are therefore impossible only with the present inputs, and stay open, like the repair after a second restart.
+
+## Fetching a log, and congested holders
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+| Rule | Details |
+|---|---|
+| Fetching a log | If that, or a reported commit that no voter has, blocks an election for 1.5 s, the replica copies the better log, committed or not. So do the other voters, if it is still behind them after 2.5 s. For a reported commit they copy only while no voter is blocked. Its holder sends it from memory, so it may be a learner, slow, or have a hung disk. A response continues through a pause of the replica and a leadership of the holder, as long as it only extends the log. A voter that is too far behind for that first catches up from another peer |
+| Congested holder | A replica tells its unelectable peers whose entries still reach it while their replies are late, and such a sender counts as replying. It omits a follower that reports no longer log, if that follower has answered a heartbeat of the last 3 s. Until its first commit, an elected leader sends each follower 64 KiB of earlier terms' entries, and four times as much in each further round trip. If it steps down before that commit, it does not campaign while a blocked voter fetches over 256 KiB from it, and for 6 s after |

@@ -103,3 +103,18 @@ Lateness of a 60 s hold after 40 handoffs, in simulated ms. `FastLeadersTest` ha
 | London | 4,750 | 4,585 | 4,597 | 4,697 | 4,659 | 13,398 |
 
 At 300% the hold is late, probably because a leader and its successor both discard one gain. That was not traced, as late is the safe side.
+
+## The exact rules of log time
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+| Rule | |
+|---|---|
+| Jumps | A step that exceeds the wall clock's by 15 ms counts only as long as the wall clock's |
+| Bounds | A heartbeat's reply carries the replier's boot clock, which bounds the offset between the two clocks to within the round trip. A gain is proven if a lower bound exceeds an earlier upper bound by 20 ms and 0.1%, so no delay proves one |
+| Fast clocks | A replica discards a proven gain on more than half of the peers that replied in the last 400 ms. It also discards one on any single peer, unless it grew faster than 12.5% or the peer was silent for 4 s |
+| A new leader | Its log time stands still for as long as its predecessors' may have gained on its own boot clock, by their heartbeats from their takeover on. With correct clocks, that is the excess delay of the slowest recent heartbeat, up to 1 s |
+| Expiry | A command is due 100 ms after the clocks of half of those peers have confirmed its log time. It also waits for the largest unproven gain that any peer's bounds allow since an entry, up to 1 s. The leader checks every 50 ms |
+| An idle log | A replica that is 500 ms behind adopts the leader's log time, if both have the same last entry. Until it has had a leader's, it adopts that of any such peer |
+| Backups | An online backup has the present log time, and an offline one that of its last entry, or the later one that an idle replica stores every 250 ms. After a restore, log time stands still until an election quorum has the state |
+| Remaining time | `expires_in_s` uses an upper bound on the log times of all replicas. The leader's heartbeat replies bound those that a replica does not reach |

@@ -112,3 +112,33 @@ Late responses at two observers now count as evidence, up to a limit. The leader
 | 2 s | 3.4, 6.0 s | 3 | 0, 1, 2 |
 
 A collapsed host also had a move by the controller between Frankfurt's replicas. A fourfold delay of such moves was rejected, as it also delayed the move from a slow leader.
+
+## The exact rules
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+Heartbeats report each peer's minimum round trip and its slowest reply of the last 2 s. Every replica compares these
+every 100 ms. It uses no earlier baseline, so a gradual change counts like a sudden one.
+
+| Term | Definition |
+|---|---|
+| Delay | What at least half of a replica's peers measure beyond their shortest round trip to its region |
+| Late | Its delay exceeds 10 ms plus twice the larger of the median replica's and that of a replica in its region that is not slow. Without such a neighbour, the nearest region with one counts, and the round trip to it is added. Or more than `f` peers wait for it 500 ms longer than twice as long as for the best replica |
+| Distant | The second condition holds even for the minimum round trips. Or its round trip to `w` healthy replicas is 500 ms longer than twice the best replica's to `e` |
+| Slow | Late for 2.5 s, which one stall does not cause, or distant for 0.6 s. Delays that fewer than half of its peers measure count for up to 1.5 s of that. It ends after 5 s without being late; each recurrence within a minute doubles that, up to 160 s |
+
+| Subject | Rule |
+|---|---|
+| Backlogs that count | One that every replication quorum includes. Or that of a follower which is in sync, as its replies and its clients' writes then share a queue |
+| Replacement | Such a backlog reaches 5 s, or exceeds 2 s for 5 s, a probe has found faster links, and `e` other replicas can elect a leader. The leader hands off, or else steps down and raises its term, so that the followers ignore its queued appends |
+| Return | It counts as slow for 40 s, and twice as long after each recurrence, up to 160 s |
+
+A backlog alone does not show whose link is slow, or whether any link carries the load. From 2 s on, the leader therefore
+has a follower send up to 2 MiB of padding to each recipient, and times the receipts.
+
+| Backlog | Probe | Faster links are found if | Frequency |
+|---|---|---|---|
+| Of commits | One follower at a time, the nearest first, sends to the other followers, except those that are catching up | It reaches a replication quorum at 1.5 times the leader's rate. If fewer than `f` followers failed before, they count as slow | `f` + 1 in a row, then one in 10 s |
+| Of a follower's replies | That follower sends to the leader and to the leader's `f` nearest peers | The leader's copy takes 200 ms longer than twice a peer's. That peer is the preferred successor | One in 10 s for each follower |
+
+Without fair queueing, a request for a probe waits in the backlog. A leader that counts as slow, and has no round trip under 1 s, therefore needs no probe.

@@ -60,3 +60,16 @@ After a reconnection, a stream's messages are dropped for one more round trip. O
 
 Both original scripts passed on real processes: the leader was refused in 3 of 3 reverts, and none of 200 reads was stale in 5 reverts of the holder.
 The leader's script also passed with `--revert-clocks --isolation-s 3`.
+
+## The exact rules
+
+These rules were in the manual until its protocol page was rewritten to teach. They describe release 0.1.0.
+
+| Rule | Effect |
+|---|---|
+| Reopened stream | A replica ignores a stream that a peer has opened again, for the round trip of one check. The check names what it has seen of that peer: the heartbeats that the peer answered, its mark, and the digest of the last entry that it sent. The peer must remember all of it |
+| Leader's new connections | A leader uses a reopened stream or a peer's new start only after a reply on an older connection, which no revert leaves, or after the checks of `e - 1` peers. Until then it does not answer that peer's check |
+| Restart | A start with uncommitted entries gets each peer's check before its reply, with the digest of that peer's entry at the last position that they share. A snapshot's offer carries the digest of its last entry, which the receiver stores before the install. A last entry without a digest counts as different. The peer repeats the check until the start has passed it |
+| Own entries | A former leader does not match its own uncommitted entries by term and index. Another leader sends them again, and it compares the bytes. If a snapshot replaces them instead, it neither applies them nor sends them to a peer, and fetches their feed records |
+| Later entry | A leader that has not handed off has every entry of its term, and has made or offered every commit. Any heartbeat with a later one exposes it, also that of a restarted peer |
+| Decreased mark | Peers drop a replica's messages while its heartbeats have an earlier mark than before, and permanently if their time is later |
