@@ -3,6 +3,7 @@ package io.sunlog.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.sunlog.api.FeedEntries;
 import io.sunlog.api.v1.AddSectionsRequest;
 import io.sunlog.api.v1.BlockSeatsRequest;
 import io.sunlog.api.v1.CheckInRequest;
@@ -18,6 +19,7 @@ import io.sunlog.api.v1.ListHoldsRequest;
 import io.sunlog.api.v1.ListOrdersRequest;
 import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.PurchaseHoldRequest;
+import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.ReleaseHoldRequest;
 import io.sunlog.api.v1.Response;
@@ -294,7 +296,8 @@ class ClientTransportsTest {
   private static List<LogEntry> readEntries(SunlogClient client, long lastIndex)
       throws InterruptedException {
     List<LogEntry> entries = new ArrayList<>();
-    try (ChangeFeed feed = client.openChangeFeed(1)) {
+    var request = ReadLogRequest.newBuilder().setFrom(1).setFeedVersion(FeedEntries.LATEST_VERSION);
+    try (ChangeFeed feed = client.openChangeFeed(request.build())) {
       while (feed.getNextIndex() <= lastIndex) {
         entries.addAll(feed.pollEntries(Duration.ofSeconds(1)));
       }
