@@ -78,6 +78,8 @@ final class SunlogNodeTest {
     cluster.addToCounter(target, 1);
     cluster.waitUntil(() -> cluster.getNode(leader).getStatus().toleratedFailures() == 1);
     cluster.waitUntil(() -> cluster.getNode(leader).getStatus().peers().get(target).isAvailable());
+    cluster.waitUntil(
+        () -> cluster.getNode(leader).getStatus().peers().get(target).heartbeat().electable());
     long term = cluster.getNode(leader).getStatus().term();
 
     List<CompletableFuture<Outcome>> writes =
