@@ -55,6 +55,13 @@ Real processes ran with offers switched on and off every 10 s. All nine replicas
 
 That suggests 2 to 3% more CPU time, but saturated cores hide part of any difference. The main job's full rate was not measured.
 
+## Overlapping sales at 200,000 a second
+
+The target is a p99 within 12 ms of the shared floor, so 161 ms for Tokyo with the leader in Virginia. One valid run of `overlap.yaml` had a median of 164 and a p99 of 177.
+The simulator charges no CPU time, and at the same rate and shares gave 154 ms at the first percentile, a median of 158 and a p99 of 162.6.
+So the path itself misses the target: the floor omits two fsyncs in series, the relay to the second gateway and up to 3 ms of jitter, and the intervals of four stages add a mean of 4 ms.
+Real processes add 6 ms to the median and 14 to the p99. That part was not traced. Shorter intervals were not tried at this rate; at a low one, a quarter of the offer's interval gained nothing.
+
 ## The controller
 
 The first formula predicted conditional commits everywhere, plus 6 ms of batching. A move to a lone sale then gained so little that it came late in the controller's own simulation:
