@@ -44,3 +44,14 @@ process was probably the limit; that was not established.
 | `PipelineBenchmark` against cffc894, one session: records of 16 bytes; of 1 KiB, a second | 123,000; 60,000 | 170,000; 97,000 |
 
 The slower sequential read is unexplained.
+
+## The exact rules of a loan
+
+These rules were in the manual until its architecture page was shortened. They describe release 0.1.0.
+
+| A loan | When |
+|---|---|
+| Begins | The loop polls, execution is on the protocol thread, and the threads together use at most 110% of a core |
+| Ends | The loop has had no request for 30 ms, or the gateway has fewer than 16 in flight |
+| Ends, for 2 s | The protocol thread has used 80% of a core for 100 ms or 95% for 10 ms, the replica is busy, or a turn has taken 20 ms. That turn leaves its remaining sockets, tasks and responses to the loop's own thread |
+| Ends | The protocol thread has not run the loop for 100 to 200 ms, so a hung replica still answers its health checks |

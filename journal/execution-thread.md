@@ -79,3 +79,10 @@ The cores waited for the host for 97, 50, 95, 114, 115 and 166 s during the six 
 ## On a busy host
 Two checked runs at 400,000 a second, of cf204e1 and c5d3ee0, had a settled write p99 of 75.4 and 77.1 ms, with 30 and 153 s of steal time. Both were void.
 In the second, the replicas, generator and relay used 19 of the 32 cores, and no protocol thread over 68% of one. 700,000 and 1,000,000 a second overloaded that host.
+
+## When a replica counts as busy
+
+These rules were in the manual until its architecture page was shortened. They describe release 0.1.0.
+
+A replica is busy after 100 ms in which execution took 30% of a core, or execution and protocol together 70%, or after 10 ms in which the protocol thread took 95%.
+It stays so until both have been below 0.75 times those limits for 1 s.

@@ -174,3 +174,21 @@ They were adopted later, in another form than "forward at once", which costs a t
 
 `BandwidthTest` then showed an older fault. A voter that was still catching up counted as completing the quorum, so the follower that really did
 got its entries only every 8 ms. Without that, the worst commit during the transfer fell from 161 to 156 ms.
+
+## The exact intervals
+
+These rules were in the manual until its architecture page was shortened. They describe release 0.1.0.
+
+| Batches of | Slack | At most |
+|---|---|---|
+| A gateway's proposals and read rounds; commit announcements that its writes wait for | The round trip; less for a gateway with most of the requests. Usually the entrance's interval is longer, so they leave at once | 8 ms |
+| Entries for a follower that completes the replication quorum, or does quorum reads | The commit round trip. Distant gateways' writes join those of a near or busy one | 1.25 ms |
+| Entries for another follower, and the leader's own fsyncs | The difference between its round trip and the commit round trip | 8 ms |
+| Fsyncs of a follower that no commit would wait for, even after one failure | The margin by which it is not needed | 32 ms |
+| Fsyncs of the leader and its nearest follower, for an offer | 0.3 ms, divided by the largest share of writes at a third gateway. The gateways fsync offered entries at once | As above |
+
+A commit announcement joins the reply to a read round. While it does, that follower's appends wait twice as long for the next reply.
+Above 100,000 requests a second, the cluster's load lengthens both rules' intervals, and input collects for up to 1.6 ms between the protocol thread's iterations. The change feed is written every 20 ms.
+
+A batch ends before any entry that pacing still holds back from all of the `w - 1` nearest followers. The leader's neighbour
+in its region gets each batch that one of them does, and paces its own fsyncs. So it has the longest log, and wins the election, if the leader fails.
