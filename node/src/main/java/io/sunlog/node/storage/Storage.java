@@ -15,7 +15,6 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.TransferObject;
-import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.statemachine.FeedKeySource;
 import java.io.Closeable;
@@ -315,8 +314,7 @@ public final class Storage implements Closeable {
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
         case DiskRequest.RejectSnapshot reject -> UnitRequests.rejectSnapshot(reject, snapshots);
         case DiskRequest.DigestSnapshot digest ->
-            events.accept(
-                new DiskEvent.SnapshotDigested(Digests.computeShortDigest(digest.snapshot())));
+            events.accept(UnitRequests.digestSnapshot(digest, snapshots));
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
         case DiskRequest.WriteSnapshotChunk(long offset, byte[] data) -> {
           snapshots.getIncoming().writeChunk(offset, data);

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.support.Digests;
 import io.sunlog.statemachine.StoredBytes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the requests for a paged state's units. A failed read is damage, and stops nothing. */
+/** Executes the requests that read a paged state's units. A failed read is damage. */
 final class UnitRequests {
   private UnitRequests() {}
 
@@ -50,6 +51,17 @@ final class UnitRequests {
       return new DiskEvent.UnitRepaired(true);
     } catch (IOException _) {
       return new DiskEvent.UnitRepaired(false);
+    }
+  }
+
+  /** Throws if a unit is unreadable. The next start then reports that, and fetches the state. */
+  static DiskEvent digestSnapshot(DiskRequest.DigestSnapshot request, SnapshotStore snapshots)
+      throws IOException {
+    try {
+      return new DiskEvent.SnapshotDigested(Digests.computeShortDigest(request.snapshot()));
+    } catch (IOException e) {
+      snapshots.requireFullVerification();
+      throw new IOException(e.getMessage() + "; a restart verifies the whole state", e);
     }
   }
 

@@ -619,6 +619,25 @@ class PagedInventoryTest implements SnapshotReader {
     }
   }
 
+  /** HANG-180: each start repeated the digest, which met the same damage. */
+  @Test
+  void damageThatFailsADigestIsReportedByTheNextStart() throws IOException {
+    startReplica(disk);
+    fillEvents(30);
+    saveSnapshot();
+    disk.flipBit(FIRST_DATA_FILE, 5000, 0);
+    restartReplica();
+    assertThat(fixture.recovered.damage()).isNull();
+    var request = new DiskRequest.DigestSnapshot(inventory.captureSnapshot());
+
+    assertThatThrownBy(() -> fixture.execute(request))
+        .hasMessageContaining(FIRST_DATA_FILE + " is corrupt");
+
+    restartReplica();
+    assertThat(fixture.recovered.damage()).contains(FIRST_DATA_FILE + " is corrupt");
+    assertThat(fixture.recovered.snapshot()).isNull();
+  }
+
   private void saveWithRandomFault(long index, Snapshot capture) throws IOException {
     int fault = random.nextInt(8);
     if (fault == 0) {
