@@ -16,7 +16,7 @@ import java.util.Arrays;
  * <p>A replica is stale while it does not serve, or lacks the oldest records that it would keep.
  * While at most {@code f} are stale, each protects only the records that it stores, for {@link
  * #STALE_TIMEOUT_NANOS}. A disconnected one protects none once the others have evicted the records
- * after the end of its feed.
+ * after the end of its log.
  */
 final class RetentionPlanner {
   private static final long STALE_TIMEOUT_NANOS = 300_000 * Timeouts.MILLISECOND;
@@ -80,7 +80,8 @@ final class RetentionPlanner {
     IndexSet unstored = IndexSet.ofRange(1, end - 1).withoutIndexes(own.absent());
     for (int replica = 0; replica < staleDurations.length; replica++) {
       FeedCoverage feed = replica == context.getSelf() ? own : peers.getFeed(replica);
-      unstored = unstored.withoutIndexes(feed.stored());
+      IndexSet unapplied = IndexSet.ofRange(feed.lastIndex() + 1, findLastIndex(replica));
+      unstored = unstored.withoutIndexes(feed.stored()).withoutIndexes(unapplied);
     }
     return unstored.isEmpty() ? 1 : unstored.ranges().getLast().last() + 1;
   }
@@ -90,7 +91,15 @@ final class RetentionPlanner {
     if (replica == context.getSelf() || peers.isConnected(replica)) {
       return false;
     }
+    return peers.getLastHeartbeat(replica) != null && findLastIndex(replica) + 1 < index;
+  }
+
+  /**
+   * Returns the last index that a peer's feed has, or will compute from its log; 0 without a
+   * heartbeat. A start cuts the feed at the snapshot, and heartbeats do not wait for the replay.
+   */
+  private long findLastIndex(int replica) {
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
-    return heartbeat != null && heartbeat.feed().lastIndex() + 1 < index;
+    return heartbeat == null ? 0 : Math.max(heartbeat.feed().lastIndex(), heartbeat.mark().index());
   }
 }

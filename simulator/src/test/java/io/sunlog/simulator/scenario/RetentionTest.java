@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.simulator.scenario.Messages.fetches;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
@@ -15,11 +16,13 @@ import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message.Fetch;
+import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.model.message.TransferObject.FeedGap;
 import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
+import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.FeedRead;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -144,6 +147,28 @@ class RetentionTest extends Scenario {
     healCluster();
 
     assertThat(readIndex(TOKYO_1, saleIndex).records()).hasSize(1);
+  }
+
+  /** A start cuts the feed at the snapshot, and the first heartbeats precede the replay. */
+  @Test
+  void largeReplicaThatFailsDuringItsReplayKeepsItsRecords() {
+    useLargeLimitOn(SEOUL);
+    builder.setLimits(Limits.DEFAULT).setCommandNanos(_ -> ofMillis(2).toNanos());
+    startClusterWithSale();
+    appendRecords(128);
+    cluster.runFor(ofSeconds(2));
+    List<Envelope> heartbeats = recordMessages(isFrom(SEOUL).and(hasType(Heartbeat.class)));
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofMillis(50));
+    getReplica(SEOUL).killProcess();
+    assertThat(((Heartbeat) heartbeats.getLast().message()).feed().lastIndex())
+        .isLessThan(getCoverage(TOKYO_1).expiryIndex() - 1);
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(countRetentionEntries()).isZero();
+    healCluster();
+    cluster.runFor(ofSeconds(5));
+    assertWholeHistoryOn(SEOUL);
   }
 
   @Test
