@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The layout of an archive of {@link FixtureGenerator} or tools/upgrade/write_fixtures.py. */
+/** The layout of an archive of {@link FixtureGenerator} or tools/system-tests/write_fixtures.py. */
 final class Fixture {
   static final String CLUSTER_ID = "simulation";
   static final int REPLICA_COUNT = 3;

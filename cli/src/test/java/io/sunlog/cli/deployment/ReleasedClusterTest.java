@@ -46,8 +46,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Upgrades the clusters that tools/upgrade/write_fixtures.py has saved, and requires the answers
- * that their release gave.
+ * Upgrades the clusters that tools/system-tests/write_fixtures.py has saved, and requires the
+ * answers that their release gave.
  */
 @Timeout(180)
 @ParameterizedClass

@@ -1,1 +1,0 @@
-../history/fair_queue_proxy.py

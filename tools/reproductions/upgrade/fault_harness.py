@@ -1,1 +1,0 @@
-../operator/fault_harness.py

@@ -1,1 +1,0 @@
-../rollback/link_proxy.py

@@ -1,0 +1,84 @@
+"""A replica's files lose an acknowledged sale while the only other holder is down."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from harness import INDEFINITE_OUTCOMES, Session, SystemTest, wait_until
+
+FRAME_MAGIC = bytes.fromhex("F7534C46")
+BUYER = "rolled-back-buyer"
+SEAT_PATH = "/v1/events/gig/seats/7"
+# Longer than a restarted voter waits for absent holders before it votes.
+OBSERVATION_S = 12
+
+
+class RollbackTest(SystemTest):
+    """a-1 and a-2 hold the sale, and a-3 misses it. Each test then alters the files of a-2."""
+
+    def setUp(self):
+        super().setUp()
+        self.cluster = self.start_cluster()
+        self.data_directory = self.cluster.get_data_directory("a-2")
+        session = Session(self.cluster)
+        session.create_event()
+        self.cluster.stop_replicas("a-3")
+        session.order_seat(0)
+        self.cluster.send_signal(signal.SIGSTOP, "a-2")
+        os.waitid(os.P_PID, self.cluster.processes["a-2"].pid, os.WSTOPPED)
+        self.copy = shutil.copytree(self.data_directory, self.directory / "copy")
+        self.links = shutil.copytree(self.data_directory, self.directory / "links", copy_function=os.link)
+        self.cluster.send_signal(signal.SIGCONT, "a-2")
+        self.order_id = session.order_seat(7, buyer=BUYER)
+        self.cluster.kill_replicas("a-1", "a-2")
+
+    def assert_sale_survives(self):
+        cluster = self.cluster
+        cluster.start_replicas("a-2", "a-3")
+        wait_until(lambda: all("term" in cluster.get_status(item) for item in ("a-2", "a-3")), "the starts")
+        deadline = time.monotonic() + OBSERVATION_S
+        while time.monotonic() < deadline:
+            response = cluster.send_request("a-3", "GET", SEAT_PATH, timeout_s=1)
+            self.assertIn(response["outcome"], INDEFINITE_OUTCOMES, response)
+            time.sleep(0.2)
+        cluster.start_replicas("a-1")
+        cluster.wait_until_ready()
+        for item in cluster.ids:
+            self.assertEqual(cluster.read_resource(SEAT_PATH, item).get("order_id"), self.order_id)
+
+    def zero_log_from(self, find_offset):
+        """Zeroes the log from find_offset(content, sale_offset) to the end of its segment."""
+        segment = min(self.data_directory.glob("log-*"))
+        content = segment.read_bytes()
+        offset = find_offset(content, content.index(BUYER.encode()))
+        with open(segment, "r+b") as segment_file:
+            os.pwrite(segment_file.fileno(), bytes(len(content) - offset), offset)
+
+    def test_volume_snapshot(self):
+        # The hard links keep each file's inode and birth time, as a block-level snapshot does.
+        for path in self.data_directory.iterdir():
+            path.unlink()
+        for link in self.links.iterdir():
+            link.write_bytes((self.copy / link.name).read_bytes())
+            link.rename(self.data_directory / link.name)
+        self.assert_sale_survives()
+
+    def test_copy_over_the_existing_files(self):
+        subprocess.run(["cp", "-r", f"{self.copy}/.", self.data_directory], check=True)
+        self.assert_sale_survives()
+
+    def test_copy_in_place_of_the_directory_after_a_reboot(self):
+        shutil.rmtree(self.data_directory)
+        self.copy.rename(self.data_directory)
+        self.cluster.delete_watermarks()
+        self.assert_sale_survives()
+
+    def test_zeroed_last_frame(self):
+        self.zero_log_from(lambda content, sale_offset: content.rindex(FRAME_MAGIC, 0, sale_offset))
+        self.assert_sale_survives()
+
+    def test_torn_last_frame(self):
+        self.zero_log_from(lambda _, sale_offset: sale_offset)
+        self.assert_sale_survives()
