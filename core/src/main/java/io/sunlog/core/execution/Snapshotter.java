@@ -170,7 +170,10 @@ public final class Snapshotter {
     addCheckpoint(createLoadedCheckpoint(snapshot));
     scheduleNextSnapshot();
     checkpoints.subList(0, checkpoints.size() - 1).clear();
-    deleteOldSnapshots(Stream.empty());
+    // A paged state will read from the snapshot that is being saved, although that is older.
+    if (!saving) {
+      deleteOldSnapshots(Stream.empty());
+    }
   }
 
   private void deleteOldSnapshots(Stream<Long> keptIndexes) {

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,7 +104,14 @@ class PagedInstallTest {
 
     /** Executes the disk requests, and those that follow from them. */
     void runDisk() throws IOException {
-      for (local.disk().flush(0); !requests.isEmpty(); local.disk().flush(0)) {
+      runDiskUntil(_ -> false);
+    }
+
+    /** As {@link #runDisk}, but stops before the first request that matches {@code condition}. */
+    void runDiskUntil(Predicate<DiskRequest> condition) throws IOException {
+      for (local.disk().flush(0);
+          !requests.isEmpty() && !condition.test(requests.getFirst());
+          local.disk().flush(0)) {
         switch (storage.execute(requests.removeFirst())) {
           case DiskEvent.Written written -> local.disk().completeWrites(written.sequence());
           case DiskEvent.FeedAppended appended ->
@@ -171,6 +179,23 @@ class PagedInstallTest {
 
     replica.assertFirstEventLoads();
     replica.saveSnapshotAt(40);
+    replica.assertFirstEventLoads();
+  }
+
+  @Test
+  void outdatedInstallKeepsAnOlderSnapshotThatIsBeingSaved() throws IOException {
+    PartialReplica replica = new PartialReplica();
+    replica.applyThrough(20);
+    replica.captureSnapshot();
+    replica.runDiskUntil(DiskRequest.SaveSnapshot.class::isInstance);
+    replica.applyThrough(40);
+
+    replica.installSnapshotAt(30);
+    replica.runDisk();
+
+    assertThat(replica.savedIndexes).containsExactly(20L);
+    replica.assertFirstEventLoads();
+    replica.saveSnapshotAt(50);
     replica.assertFirstEventLoads();
   }
 
