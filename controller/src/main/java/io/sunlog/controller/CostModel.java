@@ -173,7 +173,11 @@ final class CostModel {
         readSavings,
         writeDetours,
         intentLifetimes,
-        IntStream.range(0, count).mapToDouble(weights::getPriority).toArray());
+        IntStream.range(0, count).mapToDouble(weights::getPriority).toArray(),
+        regions.sumByRegion(
+            IntStream.range(0, count)
+                .mapToDouble(gateway -> demand.readRates()[gateway] / demand.scales()[gateway])
+                .toArray()));
   }
 
   /** Describes {@code plan}, with the read strategy of each region's busiest gateway. */

@@ -34,6 +34,9 @@ final class GrantCosts {
   private final double[] intentLifetimes;
   private final double[] priorities;
 
+  /** Each region's reads per second, of all scopes. */
+  private final double[] readRates;
+
   GrantCosts(
       Regions regions,
       Holders holders,
@@ -41,7 +44,9 @@ final class GrantCosts {
       double[][] readSavings,
       double[][] writeDetours,
       double[] intentLifetimes,
-      double[] priorities) {
+      double[] priorities,
+      double[] readRates) {
+    this.readRates = readRates;
     this.priorities = priorities;
     this.regions = regions;
     this.holders = holders;
@@ -68,14 +73,40 @@ final class GrantCosts {
   }
 
   /**
-   * Returns the offer of the region with the most reads of {@code scope}, if it justifies a new
-   * grant. No other region gets one, because the main reader's writes can begin at any time.
+   * Returns the region with the most reads of {@code scope}, each weighted by the scope's share of
+   * that region's reads, or none if it has not been read. Unweighted, closed-loop clients near the
+   * leader would outnumber every distant region in that region's own scopes.
+   */
+  int findMainReader(ScopeRecord scope) {
+    int mainReader = Regions.NO_REGION;
+    double highestScore = 0;
+    for (int region = 0; region < readRates.length; region++) {
+      double count = regions.countReads(scope, region);
+      double score = count * count / Math.max(1, readRates[region]);
+      if (score > highestScore) {
+        mainReader = region;
+        highestScore = score;
+      }
+    }
+    return mainReader;
+  }
+
+  /** Returns the region of the replica that gets the new grants of {@code region}, or none. */
+  int getHolderRegion(int region) {
+    return region == Regions.NO_REGION || holders.getHolder(region) == Membership.NO_REPLICA
+        ? Regions.NO_REGION
+        : regions.getRegionOf(holders.getHolder(region));
+  }
+
+  /**
+   * Returns the offer of the main reader of {@code scope}, if it justifies a new grant. No other
+   * region gets one, because the main reader's writes can begin at any time.
    */
   Offer findOffer(ScopeRecord scope) {
-    int region = regions.findMainReader(scope);
-    if (region == Regions.NO_REGION
-        || region == regions.getRegionOf(leader)
-        || holders.getHolder(region) == Membership.NO_REPLICA
+    int region = findMainReader(scope);
+    int holderRegion = getHolderRegion(region);
+    if (holderRegion == Regions.NO_REGION
+        || holderRegion == regions.getRegionOf(leader)
         || regions.countReads(scope, region) < MIN_READ_COUNT) {
       return Offer.NONE;
     }

@@ -121,8 +121,7 @@ final class GrantPlanner {
       scope.advanceTime(nowNanos);
       // The class is chosen before the arrivals are added, because a grant serves only later reads.
       GrantRecord grant = scope.getOpenGrant();
-      int region =
-          grant == null ? regions.findMainReader(scope) : regions.getRegionOf(grant.holder);
+      int region = grant == null ? findMainReader(scope) : regions.getRegionOf(grant.holder);
       if (region == Regions.NO_REGION) {
         profile.addUngrantable(gateway, readCount, writeCount);
       } else {
@@ -258,17 +257,23 @@ final class GrantPlanner {
     double gainMs = costs.computeGain(scope, grant.holder);
     int region = regions.getRegionOf(grant.holder);
     Offer offer = costs.findOffer(scope);
-    double alternativeGainMs = offer.region() == region ? 0 : offer.gainMs();
+    double alternativeGainMs = costs.getHolderRegion(offer.region()) == region ? 0 : offer.gainMs();
     double lossMs =
         scope.getOperationCount() < MIN_EVALUATED_OPERATION_COUNT
             ? 0
             : Math.max(0, ALTERNATIVE_GAIN_SHARE * alternativeGainMs - gainMs);
     grant.recordUse(Math.max(0, gainMs) * operationCount, lossMs * operationCount);
+    int mainReader = costs.findMainReader(scope);
     grant.ending |=
         scope.getOperationCount() >= MIN_DECISIVE_OPERATION_COUNT
             && ((gainMs < 0 && scope.getWriteRate() >= MIN_DECISIVE_WRITE_RATE)
-                || hasReadShare(scope, regions.findMainReader(scope), region, DOMINANT_READ_SHARE)
+                || (costs.getHolderRegion(mainReader) != region
+ && hasReadShare(scope, mainReader, region, DOMINANT_READ_SHARE))
                 || hasReadShare(scope, saleRegion, region, ANNOUNCED_READ_SHARE));
+  }
+
+  private int findMainReader(ScopeRecord scope) {
+    return costs == null ? Regions.NO_REGION : costs.findMainReader(scope);
   }
 
   /** Returns whether {@code region} exceeds {@code share} of the reads, and is not the holder's. */

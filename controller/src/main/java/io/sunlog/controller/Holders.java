@@ -12,6 +12,7 @@ final class Holders {
   private static final double MAX_CONFIRMATION_RATIO = 1.25;
 
   private static final double CONFIRMATION_SLACK_MS = 2;
+  private static final double NEARER_HOLDER_RATIO = 0.9;
 
   private final LatencyModel latencies;
   private final int[] holderByRegion;
@@ -47,10 +48,34 @@ final class Holders {
         ReplicaSets.filterMembers(
             candidates, holder -> witnessesByHolder[holder] != ReplicaSets.EMPTY);
     holderByRegion = new int[regions.getCount()];
-    Arrays.setAll(holderByRegion, region -> weights.findFirstBusyGateway(region, holders));
+    int allReplicas = ReplicaSets.ofAll(count);
+    Arrays.setAll(
+        holderByRegion,
+        region ->
+            (holders & regions.getReplicas(region)) != ReplicaSets.EMPTY
+                ? weights.findFirstBusyGateway(region, holders)
+                : findNearestHolder(weights.findBusiestGateway(region, allReplicas), holders));
   }
 
-  /** Returns the replica that gets the new grants of {@code region}, or no replica. */
+  /** Returns the member of the set {@code holders} nearest to {@code gateway}, or no replica. */
+  private int findNearestHolder(int gateway, int holders) {
+    int nearest = Membership.NO_REPLICA;
+    double nearestMs = LatencyModel.UNREACHABLE_MS;
+    for (int holder = 0; holder < witnessesByHolder.length; holder++) {
+      double roundTripMs = latencies.getRoundTrip(gateway, holder);
+      // Of similar replicas the lowest index wins, so that jitter does not change the holder.
+      if (ReplicaSets.contains(holders, holder) && roundTripMs < NEARER_HOLDER_RATIO * nearestMs) {
+        nearest = holder;
+        nearestMs = roundTripMs;
+      }
+    }
+    return nearest;
+  }
+
+  /**
+   * Returns the replica that gets the new grants of {@code region}, or no replica. It is in another
+   * region only if none in {@code region} may hold a grant.
+   */
   int getHolder(int region) {
     return holderByRegion[region];
   }

@@ -41,6 +41,9 @@ final class HotEvents {
 
     int home = Regions.NO_REGION;
 
+    /** The time for which it has been hot with this home. */
+    double homeSeconds;
+
     /** The smoothed writes per second from its home. */
     double homeRate;
 
@@ -75,6 +78,7 @@ final class HotEvents {
       Arrays.setAll(event.writeCounts, gateway -> inheritedCount * state.shares().get(gateway));
       event.home = state.home();
       event.hotSeconds = state.hotSeconds();
+      event.homeSeconds = state.hotSeconds();
       events.put(state.scope(), event);
     }
   }

@@ -56,20 +56,6 @@ final class Regions {
     return count;
   }
 
-  /** Returns the region with the most reads of {@code scope}, or none if it has not been read. */
-  int findMainReader(ScopeRecord scope) {
-    int mainReader = NO_REGION;
-    double highestCount = 0;
-    for (int region = 0; region < replicasByRegion.length; region++) {
-      double count = countReads(scope, region);
-      if (count > highestCount) {
-        mainReader = region;
-        highestCount = count;
-      }
-    }
-    return mainReader;
-  }
-
   /** Returns the region's weighted mean of the values, or their plain mean if it has no weight. */
   double computeMean(int region, double[] valueByReplica, double[] weightByReplica) {
     double sum = 0;

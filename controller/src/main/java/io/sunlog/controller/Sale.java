@@ -8,6 +8,8 @@ package io.sunlog.controller;
  * @param largeSeconds the time for which it has had the opening share, without interruption
  * @param smallSeconds the time for which it has had less than the closing share, less the time for
  *     which it has had more
+ * @param openSeconds the time for which it has been open
+ * @param peakWriteRate its highest write rate in that time
  */
 record Sale(
     int region,
@@ -15,7 +17,9 @@ record Sale(
     Load load,
     double ageSeconds,
     double largeSeconds,
-    double smallSeconds) {
+    double smallSeconds,
+    double openSeconds,
+    double peakWriteRate) {
   static final double CLOSING_SHARE = 0.05;
   private static final double OPENING_SHARE = 0.1;
 
@@ -50,23 +54,26 @@ record Sale(
    *
    * @param writeRate the writes per second to its events, from all regions
    * @param share that rate over all writes
-   * @param hotSeconds the time for which its events have been hot, with any home, weighted by rate
+   * @param busiestRate the writes per second to its busiest event
+   * @param hotSeconds the time for which that event has been hot, with any home. A mean would count
+   *     the older events that stale shares assign to a new sale.
    */
-  record Load(int eventCount, double writeRate, double share, double hotSeconds) {
-    static final Load NONE = new Load(0, 0, 0, 0);
+  record Load(
+      int eventCount, double writeRate, double share, double busiestRate, double hotSeconds) {
+    static final Load NONE = new Load(0, 0, 0, 0, 0);
 
     Load addEvent(double eventRate, double eventShare, double eventHotSeconds) {
-      double rate = writeRate + eventRate;
       return new Load(
           eventCount + 1,
-          rate,
+          writeRate + eventRate,
           share + eventShare,
-          (writeRate * hotSeconds + eventRate * eventHotSeconds) / rate);
+          Math.max(busiestRate, eventRate),
+          eventRate > busiestRate ? eventHotSeconds : hotSeconds);
     }
   }
 
   static Sale createNew(int region, Load load) {
-    return new Sale(region, load.share() > MAJORITY_SHARE, load, 0, 0, 0);
+    return new Sale(region, load.share() > MAJORITY_SHARE, load, 0, 0, 0, 0, load.writeRate());
   }
 
   Sale advanceTime(double elapsedSeconds, Load newLoad) {
@@ -79,11 +86,17 @@ record Sale(
         large,
         newLoad.share() < CLOSING_SHARE
             ? smallSeconds + elapsedSeconds
-            : Math.max(0, smallSeconds - elapsedSeconds));
+            : Math.max(0, smallSeconds - elapsedSeconds),
+        open ? openSeconds + elapsedSeconds : 0,
+        Math.max(open ? peakWriteRate : 0, newLoad.writeRate()));
   }
 
   /** {@code superseded} is whether any sale {@link #isNewMajority}. */
   boolean hasEnded(boolean superseded) {
+    // Otherwise a spike would leave its region's catalog open, at any share above CLOSING_SHARE.
+    if (isFading()) {
+      return load.share() < OPENING_SHARE;
+    }
     return load.share() < CLOSING_SHARE
         && (superseded || !open || isNew() || smallSeconds >= CLOSING_SECONDS);
   }
@@ -103,8 +116,16 @@ record Sale(
    */
   boolean isUndecided(boolean changing) {
     return open
-        ? load.share() < (changing ? OPENING_SHARE : CLOSING_SHARE)
+        ? load.share() < (changing ? OPENING_SHARE : CLOSING_SHARE) || isFading()
         : ageSeconds < RISING_SECONDS || largeSeconds > 0;
+  }
+
+  /**
+   * Returns whether it has lost half of its writes just after opening. The shares of a spike's
+   * events outlast the spike by up to a second at low rates.
+   */
+  private boolean isFading() {
+    return open && openSeconds < NEW_SECONDS && load.share() <= MAJORITY_SHARE && 2 * load.writeRate() < peakWriteRate;
   }
 
   boolean isNewAndCredible() {

@@ -38,7 +38,7 @@ final class SaleTracker {
   /** After a replica's failure, its clients use other regions' gateways for at most this long. */
   private static final double DISRUPTION_SECONDS = 10;
 
-  /** An event's home is confirmed once it has been hot for this long. */
+  /** An event's home is confirmed once it has been hot there for this long. */
   private static final double CONFIRMED_HOME_SECONDS = 1;
 
   /**
@@ -205,10 +205,12 @@ final class SaleTracker {
     if (event.home == Regions.NO_REGION
         || (ratesByRegion[busiest]
                 > NEW_HOME_RATIO * Math.max(event.homeRate, ratesByRegion[event.home])
-            && !(event.hotSeconds >= CONFIRMED_HOME_SECONDS && isDisrupted(event.home)))) {
+            && !(event.homeSeconds >= CONFIRMED_HOME_SECONDS && isDisrupted(event.home)))) {
       event.home = busiest;
       event.homeRate = 0;
+      event.homeSeconds = 0;
     }
+    event.homeSeconds = Math.min(event.hotSeconds, event.homeSeconds + elapsedSeconds);
     event.homeRate =
         Smoothing.smoothValue(
             event.homeRate, ratesByRegion[event.home], elapsedSeconds, HOME_TIME_CONSTANT_SECONDS);

@@ -172,6 +172,26 @@ final class GrantTest {
   }
 
   @Test
+  void neighborKeepsTheGrantsOfARegionWhoseReplicasFailedRecently() {
+    simulation.policy = TuningPolicy.AUTOMATIC.withValue(TuningPolicy.Setting.PINNED_LEADERS, 1);
+    simulation.runPhase(Phase.createSteady(2, 0, Map.of()));
+    simulation.setRunning("frankfurt-1", true);
+    simulation.setRunning("frankfurt-2", true);
+    scopes.openSales("frankfurt");
+    simulation.runPhase(Phase.createSteady(1, 0, Map.of()));
+    Phase sale = Phase.createSteady(10, 20000, Map.of("frankfurt", 1.0));
+
+    simulation.runPhase(sale);
+
+    assertThat(scopes.listSaleHolders("frankfurt")).hasSize(24).containsOnly("london");
+    assertThat(scopes.getRevocationCount()).isZero();
+
+    simulation.runPhase(sale.withDuration(15));
+
+    assertThat(scopes.listSaleHolders("frankfurt")).hasSize(24).containsOnly("frankfurt");
+  }
+
+  @Test
   void servesHundredThousandScopesWithinTheGrantLimit() {
     var large = new Simulation(PAIRED, 0, 1);
     SimulatedScopes manyScopes = large.addScopes(20_000);

@@ -7,6 +7,7 @@ import io.sunlog.core.tuning.Objective;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TestBedTest {
   /** The first of the seeds that the controller was tuned on. Evaluation uses lower ones. */
@@ -24,6 +25,32 @@ class TestBedTest {
     assertThat(summary.medianOptimumRatio()).isBetween(1.0, 1.1);
     assertThat(summary.shiftCount()).isPositive();
     assertThat(summary.nearTieCount()).isOne();
+  }
+
+  /**
+   * In seed 1045, a spike's shares outlast it. In 1192, stale shares also make it look older than
+   * it is. In 5126, it opens its region's catalog as a sale.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1045, 1192, 5126})
+  void spikesOfUpToOneSecondDoNotTakeTheLeaderFromALoneSale(long seed) {
+    ScenarioScore score =
+        ScenarioScore.scoreScenario(seed, DecisionRule.GRADED, Objective.SLOWEST_SALE);
+
+    assertThat(score.kind()).isEqualTo(Scenario.Kind.FALSE_SPIKES);
+    assertThat(score.moveCount()).isZero();
+  }
+
+  /**
+   * Seed 1012 has closed-loop clients that only read. In seed 1078, the only replica of a sale's
+   * region keeps failing.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1012, 1078})
+  void distantReadersGetAGrant(long seed) {
+    ScenarioScore score = ScenarioScore.scoreScenario(seed, DecisionRule.GRADED, Objective.MEAN);
+
+    assertThat(score.getFixedRatio()).isLessThan(1.1);
   }
 
   @Test
