@@ -1,6 +1,6 @@
 # The last outage rows
 
-A developer (a model) wrote this who had written none of the earlier arguments. Its own arguments, for HANG-55, 56, 87 and 90, have had no review.
+A developer (a model) wrote this who had written none of the earlier arguments. Its own arguments, for HANG-55, 56, 87 and 90, were [reviewed later](independent-test-outages-and-controller.md#impossibility-arguments), except that for HANG-90.
 
 Each argument has two runs with equal inputs at every replica. The first is the row's expected failure. A planted bug that ends it loses the sale of the second.
 

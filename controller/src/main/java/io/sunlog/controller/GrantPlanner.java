@@ -268,7 +268,7 @@ final class GrantPlanner {
         scope.getOperationCount() >= MIN_DECISIVE_OPERATION_COUNT
             && ((gainMs < 0 && scope.getWriteRate() >= MIN_DECISIVE_WRITE_RATE)
                 || (costs.getHolderRegion(mainReader) != region
- && hasReadShare(scope, mainReader, region, DOMINANT_READ_SHARE))
+                    && hasReadShare(scope, mainReader, region, DOMINANT_READ_SHARE))
                 || hasReadShare(scope, saleRegion, region, ANNOUNCED_READ_SHARE));
   }
 

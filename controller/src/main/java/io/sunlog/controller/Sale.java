@@ -125,7 +125,10 @@ record Sale(
    * events outlast the spike by up to a second at low rates.
    */
   private boolean isFading() {
-    return open && openSeconds < NEW_SECONDS && load.share() <= MAJORITY_SHARE && 2 * load.writeRate() < peakWriteRate;
+    return open
+        && openSeconds < NEW_SECONDS
+        && load.share() <= MAJORITY_SHARE
+        && 2 * load.writeRate() < peakWriteRate;
   }
 
   boolean isNewAndCredible() {

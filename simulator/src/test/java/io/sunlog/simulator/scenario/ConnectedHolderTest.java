@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that answers heartbeats, but cannot be elected, has the most up-to-date log. */
 class ConnectedHolderTest extends CrashedHoldersScenario {
@@ -64,24 +63,16 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
   }
 
   /** The holder could as well be an old copy, and the mark of seoul-1 outdated. */
-  @Test
-  @ExpectedToFail(value = "HANG-56", withExceptions = AssertionError.class)
-  void writesResumeAfterRollbackBesideACopiedHolder() {
-    writesResumeAfterRollbackWithoutReboot(HolderFault.COPIED_DIRECTORY);
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-56", withExceptions = AssertionError.class)
-  void writesResumeAfterRollbackBesideAFlaggedHolder() {
-    writesResumeAfterRollbackWithoutReboot(HolderFault.MISSING_IDENTITY);
-  }
-
   @ParameterizedTest
   @EnumSource(names = {"COPIED_DIRECTORY", "MISSING_IDENTITY"})
-  void saleSurvivesRollbackBesideAnUnreliableHolder(HolderFault fault) {
+  void writesResumeBesideAnUnreliableHolderOnceASeventhReliableReplicaReturns(HolderFault fault) {
     rollBackSeoulWithoutReboot(fault);
     cluster.runFor(ofSeconds(10));
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
 
+    getReplica(TOKYO_1).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_2));
     assertSaleSurvives();
   }
 

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,12 +15,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rolled-back replicas have only six reliable peers, which hold every entry. */
 class RollbackOutageTest extends RollbackScenario {
-  private static final int[] THREE_REPLICAS = {SEOUL, TOKYO_2, VIRGINIA_2};
+  private static final int[] THREE_FOLLOWERS = {SEOUL, TOKYO_2, VIRGINIA_2};
 
   @Test
   @ExpectedToFail(value = "HANG-55", withExceptions = AssertionError.class)
   void writesResumeAfterThreeRollbacks() {
-    sellSeatAndRollBackVolumes(THREE_REPLICAS);
+    sellSeatAndRollBackVolumes(THREE_FOLLOWERS);
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
 
@@ -30,10 +31,10 @@ class RollbackOutageTest extends RollbackScenario {
   @Test
   @ExpectedToFail(value = "HANG-55", withExceptions = AssertionError.class)
   void writesResumeAfterThreeRollbacksAndAnotherRestart() {
-    sellSeatAndRollBackVolumes(THREE_REPLICAS);
-    applyToReplicas(SimulatedReplica::startProcess, THREE_REPLICAS);
+    sellSeatAndRollBackVolumes(THREE_FOLLOWERS);
+    applyToReplicas(SimulatedReplica::startProcess, THREE_FOLLOWERS);
     cluster.runFor(ofSeconds(2));
-    applyToReplicas(SimulatedReplica::killProcess, THREE_REPLICAS);
+    applyToReplicas(SimulatedReplica::killProcess, THREE_FOLLOWERS);
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
 
@@ -43,7 +44,7 @@ class RollbackOutageTest extends RollbackScenario {
 
   @Test
   void recoveryAfterThreeRollbacksKeepsTheSale() {
-    sellSeatAndRollBackVolumes(THREE_REPLICAS);
+    sellSeatAndRollBackVolumes(THREE_FOLLOWERS);
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     cluster.runFor(ofSeconds(10));
 
@@ -52,14 +53,32 @@ class RollbackOutageTest extends RollbackScenario {
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
+  /** The three could have committed a later sale alone, under marks that are outdated now. */
   @Test
-  @ExpectedToFail(value = "HANG-56", withExceptions = AssertionError.class)
-  void rolledBackReplicaVotesAsOneOfSeven() {
+  void rollbacksOfTheLeaderAndTwoFollowersWaitForARecovery() {
+    sellSeatAndRollBackVolumes(TOKYO_1, TOKYO_2, SEOUL);
+    int electionCount = getEvents(ELECTION_WON).size();
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(10));
+    assertThat(getEvents(ELECTION_WON)).hasSize(electionCount);
+
+    awaitOk(cluster.submitRequest(LONDON_1, new Recover(true)));
+
+    assertWritesResume(getAllReplicas());
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  /** seoul-1 could have committed a later sale with the two absent replicas. */
+  @Test
+  void writesResumeOnceARolledBackReplicaHasSevenReliablePeers() {
     sellSeatAndRollBackVolumes(SEOUL);
-
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, TOKYO_2));
+    cluster.runFor(ofSeconds(10));
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
 
-    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    getReplica(TOKYO_2).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
     assertSaleSurvives();
   }
 
