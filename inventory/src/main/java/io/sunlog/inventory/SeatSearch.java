@@ -162,9 +162,29 @@ abstract class SeatSearch {
       if (runEnd - seat == count) {
         return seat;
       }
-      seat = findSeat(false, runEnd, to);
+      seat = runEnd < to ? findSeat(false, skipShortRuns(section, runEnd, count), to) : to;
     }
     return NOT_FOUND;
+  }
+
+  /**
+   * Returns the first seat, from {@code from} on in its word, that may start {@code count} free
+   * seats in one row of the uniform {@code section}, or else the first seat of the next word.
+   */
+  private int skipShortRuns(int section, int from, int count) {
+    int word = from / Long.SIZE;
+    long starts = ~getUnavailableBits(word) & (-1L << from);
+    int length = Math.min(count, Long.SIZE);
+    // The signed shift assumes that a run at the end of the word is long enough.
+    for (int tested = 1; tested < length; tested *= 2) {
+      starts &= starts >> Math.min(tested, length - tested);
+    }
+    for (int rowEnd = layout.findSegmentEnd(section, from);
+        starts != 0 && rowEnd - count + 1 < (word + 1) * Long.SIZE;
+        rowEnd += layout.getRowLength(section)) {
+      starts &= ~SeatMap.getRangeBits(word, rowEnd - count + 1, rowEnd);
+    }
+    return word * Long.SIZE + Long.numberOfTrailingZeros(starts);
   }
 
   /** Returns the first seat in [from, to) whose bit equals {@code taken}, or {@code to}. */
