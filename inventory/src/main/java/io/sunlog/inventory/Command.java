@@ -505,7 +505,7 @@ public sealed interface Command {
 
   private static void checkGroupSettings(String groupId, int maxSeatsPerBuyer) {
     Limits.checkEventId("group_id", groupId);
-    Limits.checkRange("max_seats_per_buyer", maxSeatsPerBuyer, 0, Limits.MAX_SEATS_PER_BUYER);
+    Limits.checkRange("max_seats_per_buyer", maxSeatsPerBuyer, 0, Limits.MAX_GROUP_SEATS_PER_BUYER);
   }
 
   private static void checkBlockedSelection(boolean fromBlocked, SeatSelection selection) {

@@ -17,8 +17,11 @@ record GroupLimit(EventStore events, List<String> eventIds, int maxSeatsPerBuyer
       Event event = Objects.requireNonNull(events.findEvent(eventId), eventId);
       seatCount += countSeats(event.getTable(ReservationKind.HOLD), buyer);
       seatCount += countSeats(event.getTable(ReservationKind.ORDER), buyer);
+      if (seatCount > maxSeatsPerBuyer) {
+        return true;
+      }
     }
-    return seatCount > maxSeatsPerBuyer;
+    return false;
   }
 
   private static int countSeats(ReservationTable table, String buyer) {

@@ -29,6 +29,10 @@ public final class Limits {
 
   public static final int MAX_GROUPS = 100_000;
   public static final int MAX_GROUP_EVENTS = 200;
+
+  /** Each write of a transaction can read this many of its buyer's holds and orders. */
+  public static final int MAX_GROUP_SEATS_PER_BUYER = 1000;
+
   public static final int MAX_PAGE_EVENTS = 100;
   public static final int MAX_TEXT_BYTES = 256;
   public static final int MAX_TTL_SECONDS = 86_400;
