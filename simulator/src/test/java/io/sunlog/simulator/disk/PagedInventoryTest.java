@@ -55,6 +55,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An inventory that is paged from storage behaves as one that stays in memory. */
 class PagedInventoryTest implements SnapshotReader {
@@ -548,6 +549,24 @@ class PagedInventoryTest implements SnapshotReader {
     applyCommand(order);
     assertThat(ResultCodec.decodeResult(results.getLast()))
         .isEqualTo(new Result.Rejected(Rejection.BUYER_LIMIT));
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-190", withExceptions = AssertionError.class)
+  void firstOrderOfABuyerDoesNotLoadTheWholeGroup() throws IOException {
+    startReplica(disk);
+    fillEvents(200);
+    applyCommand(new Command.CreateGroup("tour", 5));
+    for (int event = 0; event < EVENT_COUNT; event++) {
+      applyCommand(new Command.UpdateEvent("e" + event, null, null, null, "tour"));
+    }
+    saveSnapshot();
+    restartReplica();
+
+    applyCommand(
+        new Command.CreateOrder("e1", "ana", new SeatSelection.BestAvailable(1, "", true), ""));
+
+    assertThat(pager.getResidentBytes()).isLessThan(reference.getModelledBytes() / 10);
   }
 
   @Test

@@ -15,7 +15,10 @@ import java.util.List;
 /** Proposes whatever the test has set. All replicas share one instance. */
 final class ScriptedController implements Controller {
   private final List<GrantRequest> grantRequests = new ArrayList<>();
-  private boolean revokesGrants;
+
+  /** The highest index of a grant to revoke, or 0. */
+  private long lastRevokedIndex;
+
   private int leader = Membership.NO_REPLICA;
   private int replicationQuorum = 3;
   private int quorumReaders = ReplicaSets.EMPTY;
@@ -52,20 +55,30 @@ final class ScriptedController implements Controller {
 
   /** Revokes the open grants, in every plan until there are none or a new one is requested. */
   void revokeGrants() {
-    revokesGrants = true;
+    revokeGrantsThrough(Long.MAX_VALUE);
+  }
+
+  /** As {@link #revokeGrants}, for those whose index is at most {@code lastIndex}. */
+  void revokeGrantsThrough(long lastIndex) {
+    lastRevokedIndex = lastIndex;
   }
 
   @Override
   public Plan choosePlan(Observation observation) {
     List<GrantRequest> newGrants = List.copyOf(grantRequests);
     grantRequests.clear();
-    revokesGrants &= !observation.grants().isEmpty() && newGrants.isEmpty();
+    if (observation.grants().isEmpty() || !newGrants.isEmpty()) {
+      lastRevokedIndex = 0;
+    }
     return new Plan(
         leader == Membership.NO_REPLICA ? observation.leader() : leader,
         replicationQuorum,
         quorumReaders,
         newGrants,
-        revokesGrants ? observation.grants().stream().map(OpenGrant::index).toList() : List.of());
+        observation.grants().stream()
+            .map(OpenGrant::index)
+            .filter(index -> index <= lastRevokedIndex)
+            .toList());
   }
 
   @Override

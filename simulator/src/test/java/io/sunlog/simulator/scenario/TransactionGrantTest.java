@@ -3,13 +3,17 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.GRANT_APPENDED;
 import static io.sunlog.core.state.context.ProtocolEvent.GRANT_RELEASED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.message.Message.Propose;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,6 +61,28 @@ class TransactionGrantTest extends GrantScenario {
         .isEqualTo(ReadStrategy.REGIONAL);
     assertThat(getStrategy(awaitOk(submitRead(HOLDER, EVENT_ID, OTHER_SEAT))))
         .isEqualTo(ReadStrategy.REGIONAL);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void intentOfARevokedGrantDoesNotCoverTheHoldersOtherGrant() {
+    startClusterWithGrant();
+    createGrantedEvent(SECOND_EVENT, HOLDER);
+    Rule intents = network.holdMessages(isFrom(HOLDER).and(hasType(Propose.class)));
+    Call basket = submitBasket(TOKYO_1, EVENT_ID, SECOND_EVENT);
+    pollUntil("the intent", () -> intents.getMatchCount() > 0);
+    controller.revokeGrantsThrough(cluster.getStatus(TOKYO_1).grants().getFirst().index());
+    cluster.awaitEvent(GRANT_RELEASED);
+    cluster.runFor(ofMillis(300));
+    assertThat(basket.isDone()).isFalse();
+
+    intents.releaseMessages();
+    awaitOk(basket);
+
+    assertThat(awaitSeatState(submitRead(HOLDER, SECOND_EVENT, SEAT))).isEqualTo(SEAT_STATE_SOLD);
+    assertThat(getStrategy(awaitOk(submitRead(HOLDER, SECOND_EVENT, OTHER_SEAT))))
+        .isEqualTo(ReadStrategy.REGIONAL);
+    assertThat(getEvents(GRANT_RELEASED)).hasSize(1);
     healAndCheckHistory();
   }
 
