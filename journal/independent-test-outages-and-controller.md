@@ -11,6 +11,7 @@ The install then queued the deletion of all older snapshots, except the one from
 Cold events could not be loaded, the next snapshot named the missing file, and the next start flagged an intact disk. No acknowledged write was lost, as the peers had them all.
 
 An install now leaves the deletion to the save that is in progress, which ends with one anyway. `PagedInstallTest.outdatedInstallKeepsAnOlderSnapshotThatIsBeingSaved` fails without that.
+On 6715c411, with the fix, 1,500 standard seeds from 202000001 and 500 rollback seeds from 203000001 passed.
 
 ## Impossibility arguments
 
