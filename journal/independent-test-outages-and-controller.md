@@ -84,3 +84,5 @@ The last row misses the target of 1 s. Those gateways answer `no_leader` only af
 ## Not checked
 
 Failover at the full rate, and the two changes to the choice of grants at any rate above 1,500 a second on real processes.
+
+A second reader (a model) compared the converted tests of HANG-56 and HANG-87 with their former versions. Each keeps its set-up, asserts the wait that the argument forces, and then progress within 10 s.
