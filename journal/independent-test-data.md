@@ -1,53 +1,54 @@
-# Independent test: events on disk, the seat stream, stale reads
+# Independent test: upgrades, the archive, the feed's files and transfers
 
-By an independent tester (a model), who wrote none of this code.
+An independent tester (a model) wrote none of this code. It ran real processes on three shared cores, most from the unpacked tarball of ecb4eb8c, with 3 or 5 replicas.
 
-## Method
+The load was random writes over HTTP, each resent until it had an outcome: holds that expire, orders, refunds, exchanges, blocks, added sections, cancelled and deleted events.
+On this release it also had transactions, groups, channels, access codes, transfers, check-ins, streams and scheduled sales. The checks were these:
 
-Three replicas with heaps of 200 MiB kept 38 MB of an inventory of 76 to 485 MB in memory. Ten HTTP clients each owned 90 events of 10,000 seats, resent every write until it had an outcome,
-and kept a model of the orders, holds, blocks and deletions. After each run, stale reads compared each replica's own seats, orders, holds, counts and event list with the model: all 900 events, or a third or a quarter in three of the checks.
-29 watchers resumed at random replicas. Each map that they or a stale read saw was compared with the model at its index, and each `staleness_ms` with the times of the acknowledgements.
+- In the upgrades and rebuilds under that load, all replicas have the same feed. Without a recovery, each acknowledged write is in it once, at its index, with its result.
+- A separate model of the feed gives the orders of each event and of each buyer.
+- A filtered read equals the filtered whole feed.
+- For a restore, the inventory's bytes equal those of a backup that the original cluster gave at that index.
 
-| Run, once each | Writes | Result |
+## Findings
+
+No write was lost, no answer was wrong, and no replica was falsely fenced.
+
+| Finding | Cause | Result |
 |---|---|---|
-| 30b2e9ac under load, SIGKILL of all, upgrade while clients resend | 23,342 | Equal to the model |
-| Two kills during a snapshot, 4 bit flips on each of two replicas, an isolated leader, a wiped replica | 20,291 | Equal |
-| `recover` from a survivor that lacked about 200 entries; a backup during deletions; its restore at the same addresses | 10,255 | Equal to the model at the surviving index. The watchers discarded the lost sales. A wiped replica gave no stale answer |
-| 48 clients on 48 events of a million seats, of which four fit in memory; a restart; 600 watchers that never read | 2,485 | Counts and a tenth of each large map equal, and no replica failed. Of 10 sampled watchers, 9 were closed and 1 caught up. The event list differed, as the model omitted those 48; it was equal after their deletion |
-| Bit flips on a stopped replica, then on three running ones | 9,407 | Equal. One backup failed with the damaged file's name, and the next succeeded |
-| A start on those files, load, an offline backup and its restore | 7,067 | Equal |
-| A wiped replica, and 12 bit flips on each of the other two | 2,129 | A second replica lost its snapshot, which exceeds the tolerated one. The status asked for `recover`. The state was not compared |
+| HANG-180: after an upgrade from e15b2a44, one flipped bit in a cold event stopped the replica at every start | Until its first snapshot after the `StateCheck`, each start hashes the whole state. That read failed, and a start verifies only the catalog and the holds | Fixed. The failure now requests the full verification, so the replica stops once and then rejoins. `PagedInventoryTest.damageThatFailsADigestIsReportedByTheNextStart` failed before; the real case was repeated |
+| Without a usable temporary directory, `restore` of an archive printed a stack trace | Only the feed explained a Zstandard library that cannot load | Fixed, and checked by running three commands. There is no automatic test |
+| A running replica does not rewrite a damaged copy of a compressed segment's header | `FeedCompressor` checks each segment once for each start | Not changed. Reads use the other copy, `sunlog log --data-directory` reports it, and a restart repairs it |
+| The archive's page promised a resend's first result at any replica | One that has not fetched the restored state does not know the former cluster id | The page now says so. The Java client reports `unknown` for such a resend. Found by reading |
 
-About 10,000 watchers' maps and 7,700 reads with `max_staleness_ms` had no violation. A replica that was paused for 5.7 s answered a bound of 1 s with a quorum read.
-With a `read` token, the stream showed no buyer, and stale reads of orders were `forbidden` over HTTP and gRPC, as were those of holds over HTTP. `access_token` opened neither the orders nor the feed.
+For HANG-180, a repair of the one event from a peer would avoid the stop. It was rejected: it needs a retry of the digest in `core`, for a case that ends with the next snapshot.
 
-## Found
+A wrong guess: events that keep an old release's bytes on one replica, and are encoded again on another, would give different digests. They did not.
 
-- **WRONG-160, open.** A replica that had applied a fork under cffc894 or e15b2a44, and then its peers' entries, passes `LogComparison`, which compares one entry. It then executes a second sale of a sold seat.
-  [The design](comparing-anonymous-logs.md) named this limit, but no test or known issue did. `LogComparisonTest.replicaThatDivergedUnderAnEarlierReleaseSellsNoSeatTwice` builds the directory from a second simulated run, not with the old release.
-  A fix needs a digest of the state at a common index. By reasoning, followers can hold the fork too, and emptying only the reverted leader's directory then does not suffice.
-- While its source repairs the offered snapshot, a learner restarts the transfer without a delay: about 370 times in one rebuild.
-- A backup that meets damage reports `unknown` with `timeout`, and does not try another replica.
-- After reads without any write, `resident_bytes` still had its value from before them.
+## What ran
 
-## The impossibility argument of LOSS-141
-
-Agreed for a full volume: writes wait, or a record is deleted. Not agreed as written: "under 5% free" does not mean that "the record fits nowhere".
-On a volume of 250 GB, a feed with a limit of 16 MiB evicts the last copy while 12 GB are free, although a feed with a larger limit may grow to 2 GiB within the same reserve.
-Some reserve is necessary, because a full volume stops the replica, but its size is a policy. So the remainder is a stated limit, not an impossibility. The docs now say when a feed evicts.
+| Subject | Runs |
+|---|---|
+| Old data | Five directories: three of e15b2a44, one of 30b2e9ac, and one of both in turn. They had 26,000 to 410,000 entries and up to 2,112 events. Each replica's snapshot had another index. In four, one replica had been wiped, and one was killed before the others |
+| Upgrades | 2 plain; 3 with 22 kills of one to three replicas in all; 1 with a late replica; 1 with a wiped one; 3 with a flipped bit; 3 with `recover`, before and after the comparison. In the largest, the three final states had equal bytes |
+| Restores | 6 from SeaweedFS, after 7 archiver kills and 2 leader kills, and 18 from a directory, all with equal bytes. 3 between two writes of one log time and 1 in padding matched the model. There 25 resends from before the index got their first results, and 17 later ones `session_expired` |
+| Archive faults | Restores beside a base every second and `--keep 3s`; a file size limit in place of a full volume; a feed that expired while the archiver was down; two recoveries in a row, also with the archiver down and ahead of the survivor. 10 missing, flipped, truncated or exchanged objects were each named by the restore and by `--verify` |
+| Pruning | 2 restores were paused until their objects were pruned. Each failed with an object's name, and no replica started on its directory |
+| Rebuilds | 3 wipes under load at 20 Mbit/s, with 7 interruptions: the source's restart, the receiver's, and a cut |
+| Compressed feed | 12 damaged files on running and stopped replicas: a bit, a header, both tables, the end of the data, a truncation |
+| Cold reads | 348 reads by id after restarts, with reads that followed a refund on another replica |
+| Fuzzing | `transfer`: 5.3 million inputs in 61 s, no finding |
+| Tarball | `serve`, `cluster`, `backup --follow` to S3, `restore`, `recover` and `openapi` |
 
 ## Changed tests
 
-Their differences were read, and none was changed again.
+These were compared with ad799ac5: `FeedFailureCountTest`, `MonitoringTest`, `RetentionTest`, `FeedHistoryTest`, `PagedStateTest`, `TransferPacerTest`, `LargeResultTest`, and `ResultChunksTest` with its successor.
+Random records in place of zeros restore what the size limits tested. Two tests allow more, as their mechanisms do: an idle transfer ends after 3 s instead of 2 s, and the first chunks of concurrent large reads may overlap. None was changed further.
 
-| Change | Verdict |
-|---|---|
-| `ReleasedCommandsTest`, `InventoryDifferentialTest`, `RetainedIndexFileTest`, `FeedTest`, `FeedStreamIndexTest`, `RetentionTest`, the test of LOSS-130 | As strict for the new contract |
-| `SnapshotTest` without paging; the additional read in `RegionalReadTest`; the simulator's late report of a corruption | Agreed. The last applies only to a file that the run has corrupted |
-| `ExpiredGapTest` | Agreed: its old set-up no longer gives a gap, and `RetentionTest` requires that |
-| `FeedBoundsTest` waits for 9 blocked scans, not 20; `StreamLagTest` is deleted | Agreed: 9 is every scan thread, and live streams use none |
-| `FeedCheck` reads an expired index again after 1 s | Weaker, but only for records beyond the guaranteed retention, and the second answer meets the old rule. Agreed |
+The tester agrees that [HANG-21](hang-21-quorum-far-behind.md) is open and not impossible: its bound holds only for replicas that acknowledge prefixes.
 
 ## Not checked
 
-Nine replicas, wide-area delays, power loss, the gRPC seat stream under faults, stale reads at a reverted machine, and the limit of 4,096 watched events.
+- A real fork, so the comparison's true positives ran only in the simulator. No data of cffc894.
+- Nine replicas, peak load, a power loss, a volume that is really full, and a slow S3 server.
+- By reasoning: a wiped or lagging replica that installs a diverged peer's snapshot reports that peer's digest. Of three replicas, those two are a majority, and fence the third. The cluster then has one state, and the fenced directory keeps its data.

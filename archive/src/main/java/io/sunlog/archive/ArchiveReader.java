@@ -8,6 +8,7 @@ import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.StableApi;
+import io.sunlog.node.storage.ZstdLibrary;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.time.Instant;
@@ -77,6 +78,7 @@ public final class ArchiveReader {
 
   /** Reads the description of the archive in {@code store}, which the caller closes. */
   public static ArchiveReader open(ObjectStore store) throws IOException {
+    ZstdLibrary.loadLibrary();
     Archive archive = new Archive(store);
     Archive.End end = archive.findEnd();
     if (end == null) {

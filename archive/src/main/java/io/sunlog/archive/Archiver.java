@@ -2,6 +2,7 @@ package io.sunlog.archive;
 
 import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.node.StableApi;
+import io.sunlog.node.storage.ZstdLibrary;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -94,6 +95,7 @@ public final class Archiver implements AutoCloseable {
   /** Starts or resumes the archive in {@code store}, which the caller closes after this. */
   public static Archiver start(ObjectStore store, ArchiveSource source, Options options)
       throws IOException {
+    ZstdLibrary.loadLibrary();
     Archiver archiver = new Archiver(new Archive(store), source, options);
     archiver.threads.forEach(Thread::start);
     return archiver;

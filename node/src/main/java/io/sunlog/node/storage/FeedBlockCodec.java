@@ -4,7 +4,6 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -38,19 +37,6 @@ final class FeedBlockCodec implements AutoCloseable {
         Stream.generate(() -> new ByteCursor(new byte[joinedContent.length], 0))
             .limit(FeedColumns.COLUMN_COUNT)
             .toArray(ByteCursor[]::new);
-  }
-
-  /** Loads the native library, unless it is loaded. Its absence must never look like corruption. */
-  static void loadLibrary() throws IOException {
-    try {
-      Native.load();
-    } catch (LinkageError e) {
-      throw new IOException(
-          "cannot load the Zstandard library for the change feed; set the JVM option"
-              + " -DZstdTempFolder to a writable directory that allows execution: "
-              + e.getMessage(),
-          e);
-    }
   }
 
   /**
@@ -110,7 +96,7 @@ final class FeedBlockCodec implements AutoCloseable {
   /** Returns the {@code length} bytes of content in {@code block}, or null if it is corrupt. */
   static byte @Nullable [] decodeBlock(ByteBuffer block, int length, FeedDictionary dictionary)
       throws IOException {
-    loadLibrary();
+    ZstdLibrary.loadLibrary();
     ByteBuffer body = Records.readRecord(block);
     if (body == null || body.remaining() <= Integer.BYTES) {
       return null;

@@ -125,7 +125,7 @@ final class FeedCompressor {
   private boolean loadLibrary() {
     if (!libraryMissing) {
       try {
-        FeedBlockCodec.loadLibrary();
+        ZstdLibrary.loadLibrary();
       } catch (IOException e) {
         libraryMissing = true;
         LOGGER.warn("The change feed stays uncompressed: {}", e.getMessage());
