@@ -506,7 +506,9 @@ Bugs:
 - [Independent test of the gateway](independent-test-gateway.md)
 - [Independent test of the rollback rules](independent-test-rollbacks.md)
 - [Independent test of the upgrade, the settings and operators' changes](independent-test-admin.md)
+- [Independent test of transactions, groups, presales, streams and schedules](independent-test-sales.md)
 - [Independent test: events on disk, the seat stream, stale reads](independent-test-data.md)
+- [Independent test: outages, grants and the controller](independent-test-outages-and-controller.md)
 - [Review of background execution, resending and the handoff's last commits](review-of-background-execution.md)
 - [Review of the rows that were called impossible](review-of-impossible-rows.md)
 - [Review of the tests that changed after cffc894](review-of-changed-tests.md)

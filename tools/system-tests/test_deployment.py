@@ -20,7 +20,7 @@ class DeploymentTest(SystemTest):
                                       settings={"replication_quorum": 3, "min_replication_quorum": 4})
         result = run_sunlog(*cluster.write_deployment(), check=False)
         self.assertEqual(result.returncode, 1)
-        self.assertRegex(result.stderr, r"deployment\.yaml.*min_replication_quorum")
+        self.assertRegex(result.stderr, r"deployment\.yaml.*while min_replication_quorum is 4")
 
     def test_interrupted_rotation_ends_the_trust_in_the_old_authority(self):
         cluster = self.create_cluster(cluster_class=SecuredCluster)
