@@ -28,6 +28,7 @@ An entry describes the code of its own time, and a later one can replace its des
 - [Batches from the socket to the gateway](client-loops.md)
 - [CPU time at the design rate](design-rate-cpu.md)
 - [Figures after grants, conditional commit, admission and paging](figures-after-grants-and-conditional-commit.md)
+- [Figures of the grown system](figures-of-the-grown-system.md)
 - [Measuring SOFAJRaft and etcd fairly](peer-baselines.md)
 - [One thread for the protocol and the replica sockets](event-loop.md)
 - [Roofline of a write and a read](roofline.md)
@@ -507,8 +508,8 @@ Bugs:
 - [Independent test of the rollback rules](independent-test-rollbacks.md)
 - [Independent test of the upgrade, the settings and operators' changes](independent-test-admin.md)
 - [Independent test of transactions, groups, presales, streams and schedules](independent-test-sales.md)
-- [Independent test: events on disk, the seat stream, stale reads](independent-test-data.md)
 - [Independent test: outages, grants and the controller](independent-test-outages-and-controller.md)
+- [Independent test: upgrades, the archive, the feed's files and transfers](independent-test-data.md)
 - [Review of background execution, resending and the handoff's last commits](review-of-background-execution.md)
 - [Review of the rows that were called impossible](review-of-impossible-rows.md)
 - [Review of the tests that changed after cffc894](review-of-changed-tests.md)

@@ -15,7 +15,16 @@ The three upgrade checks of `tools/upgrade` became `test_upgrades.py`.
 
 ## Results
 
-The first complete run found one loss, [LOSS-210](loss-210-retention-during-replay.md).
+The suite has 51 tests in about 2,000 lines. All figures are from three cores of a busy machine, with three tests at a time.
+
+| Run | Result |
+|---|---|
+| The 33 quick tests, twice | All passed, in 184 and 203 s. The longest took 49 s. With ten jobs on 32 cores that should be under 90 s; it was not measured there |
+| The 18 slow tests, with upgrades from 30b2e9ac | One found a loss, [LOSS-210](loss-210-retention-during-replay.md). Each has passed since |
+| 11 quick tests against cffc894, to see them fail | Seven showed their bugs, including a sold seat that read as free after each of two rollbacks. Three need `--map`, which that release lacks. The test of `init` passed, and now requires the exact message |
+
+Two faults of the run itself caused further failures. A changed source file made `./sunlog` build in the middle of a test, so do not edit the checkout during a run.
+Killing the runner left replicas on their ports, because `unittest` skips its cleanups when its output is closed; the harness now also kills them at exit.
 
 ## Ported: 36 scripts
 
@@ -48,7 +57,7 @@ The write that blocked in `hung_disk_blocks_watcher` was deleted with the dating
 
 ## Deleted for a Java test: 111 scripts
 
-A model matched each script's description with the body of each test, and a script checked that the tests exist. † marks an expected failure of a [known issue](../docs/known-issues.md).
+A model matched each script's description with the body of each test, and a script checked that the tests exist. `repaired_replica_needs_eight` and `rollback_with_learner_holder` without a reboot required progress that is [impossible](restarted-and-rolled-back-voters.md), so their tests assert the safe wait. † marks an expected failure of a [known issue](../docs/known-issues.md).
 
 | Script | Tests |
 |---|---|
@@ -113,14 +122,14 @@ A model matched each script's description with the body of each test, and a scri
 | `operator/restored_cluster_restart_needs_recovery` | `RestoredClusterTest.formsAgainIfLeaderCrashesBeforeElectionQuorumHasJoined` |
 | `operator/restored_hold_expires_during_transfer` | `RestoredClusterTest.logTimeOmitsTheWaitForPeersAndTheirTransfers` |
 | `rollback/damaged_holder_truncates_committed_entries` | `ReturningHolderTest.damagedHolderStopsAndKeepsItsCommittedEntries` |
-| `rollback/k1_holder_without_quorum`, `rollback/k1_hung_holder`, `rollback/rollback_with_slow_holder`, `rollback/rollback_with_learner_holder` | `ConnectedHolderTest.saleSurvivesDeadLeaderAndRollback`, `.writesResumeAfterRollbackWithoutReboot`, `.saleSurvivesRollbackBesideAnUnreliableHolder` |
+| `rollback/k1_holder_without_quorum`, `rollback/k1_hung_holder`, `rollback/rollback_with_slow_holder`, `rollback/rollback_with_learner_holder` | `ConnectedHolderTest.saleSurvivesDeadLeaderAndRollback`, `.writesResumeAfterRollbackWithoutReboot`, `.writesResumeBesideAnUnreliableHolderOnceASeventhReliableReplicaReturns` |
 | `rollback/k1_returning_holder_truncates` | `ReturningHolderTest.holderThatHadNotSavedTheCommitKeepsTheSaleOutsideItsLog` |
 | `rollback/longer_snapshot_passes_mark` | `VolumeRollbackTest.longerSnapshotOfAnAbandonedHistoryIsFlagged` |
 | `rollback/lost_acknowledgement_is_counted` | `LostAcknowledgementTest.leaderDoesNotCountAcknowledgementOfEarlierStart` |
 | `rollback/missing_log_erases_mark` | `IntermediateStartTest.saleSurvivesARollbackAfterAStartWithoutLogSegments` |
 | `rollback/pause_repeats_tail_transfer` | `SlowHolderTest.pausedVoterContinuesItsTailFetch` |
 | `rollback/plain_restart_prevents_rollback_repair`, `rollback/restart_cancels_rollback_repair` | `RollbackOutageTest.writesResumeAfterThreeRollbacksAndAnotherRestart`† |
-| `rollback/repaired_replica_needs_eight` | `RollbackOutageTest.rolledBackReplicaVotesAsOneOfSeven`† |
+| `rollback/repaired_replica_needs_eight` | `RollbackOutageTest.writesResumeOnceARolledBackReplicaHasSevenReliablePeers` |
 | `rollback/rollback_window` | `VolumeRollbackTest.saleSurvivesIfTheMachineRebootsToo`†, `StrictRestartTest.saleSurvivesARollbackWithAReboot` |
 | `rollback/slow_holder_blocks_election` | `SlowHolderTest.restartedVoterDoesNotWaitForEntriesThatTheirWriterHasNotCommitted` |
 | `rollback/tail_fetch_silences_holder` | `SlowHolderTest.saleSurvivesAlthoughTheFetchDelaysTheHoldersReplies` |
@@ -185,7 +194,7 @@ No list of these 17 cases was kept. This one is reconstructed from the bugs' ent
 
 | Original script | Cases | Why its set-up fails | Replacement |
 |---|---|---|---|
-| `rollback_with_learner_holder`, also with `--identity` | 2 | The watermark exposes the rollback | `ConnectedHolderTest.saleSurvivesDeadLeaderAndRollback`, `.saleSurvivesRollbackBesideAnUnreliableHolder` |
+| `rollback_with_learner_holder`, also with `--identity` | 2 | The watermark exposes the rollback | `ConnectedHolderTest.saleSurvivesDeadLeaderAndRollback`, `.writesResumeBesideAnUnreliableHolderOnceASeventhReliableReplicaReturns` |
 | `rollback_with_slow_holder`, `k1_hung_holder`, `k1_holder_without_quorum` | 3 | The same | `ConnectedHolderTest.saleSurvivesDeadLeaderAndRollback`, `.writesResumeAfterRollbackWithoutReboot` |
 | `k1_returning_holder_truncates` | 1 | It needs the loss of the sale | `ReturningHolderTest.holderThatHadNotSavedTheCommitKeepsTheSaleOutsideItsLog` |
 | `damaged_holder_truncates_committed_entries` | 1 | The same | `ReturningHolderTest.damagedHolderStopsAndKeepsItsCommittedEntries` |
