@@ -44,7 +44,7 @@ final class FrameStub extends ByteToMessageDecoder {
   private final Channel channel;
   private int streamId = -1;
 
-  FrameStub(String address, Duration timeout, byte[] message) throws InterruptedException {
+  FrameStub(String address, Duration timeout, byte[] message) {
     this.timeout = timeout;
     this.message = message;
     headers =
@@ -59,7 +59,7 @@ final class FrameStub extends ByteToMessageDecoder {
     Endpoint endpoint = Endpoint.parseAddress(address);
     EventLoop loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()).next();
     var bootstrap = new Bootstrap().group(loop).channel(EpollSocketChannel.class).handler(this);
-    channel = bootstrap.connect(endpoint.host(), endpoint.port()).sync().channel();
+    channel = bootstrap.connect(endpoint.host(), endpoint.port()).syncUninterruptibly().channel();
     loop.scheduleWithFixedDelay(this::sendFrames, 1, 1, TimeUnit.MILLISECONDS);
   }
 
@@ -69,6 +69,15 @@ final class FrameStub extends ByteToMessageDecoder {
     writeHeader(output, 0, Http2FrameTypes.SETTINGS, new Http2Flags(), 0);
     writeHeader(output, 4, Http2FrameTypes.WINDOW_UPDATE, new Http2Flags(), 0).writeInt(1 << 30);
     context.writeAndFlush(output);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
   }
 
   void sendRead(long number, Consumer<Boolean> callback) {

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  * answers. The Java client's transports send 20% writes; "stub" is a plain gRPC stub that reads,
  * "frames" a cheaper imitation of it without TLS, and "pool" a plain HTTP caller that reads, and
  * closes a connection at a timeout. With SUNLOG_TOKEN_FILE and SUNLOG_CA_FILE they use TLS.
+ * -Dsenders=N divides the callers among N clients, stubs or pools, each with its own thread.
  *
  * <p>Usage: RetryStorm stream|grpc|http|stub|frames|pool HOST:PORT DEADLINE_MS RATExSECONDS...
  */
@@ -45,19 +46,23 @@ public final class RetryStorm {
 
   public static void main(String[] arguments) throws Exception {
     Duration deadline = Duration.ofMillis(Long.parseLong(arguments[2]));
-    Sender sender =
-        switch (arguments[0]) {
-          case "stub" -> createStubSender(arguments[1], deadline);
-          case "frames" -> new FrameStub(arguments[1], deadline, READ.toByteArray())::sendRead;
-          case "pool" -> new HttpPool(arguments[1], deadline, readCredentials())::sendRead;
-          default -> createClientSender(arguments[0], arguments[1], deadline);
-        };
+    Sender[] senders = new Sender[Integer.getInteger("senders", 1)];
+    for (int index = 0; index < senders.length; index++) {
+      senders[index] =
+          switch (arguments[0]) {
+            case "stub" -> createStubSender(arguments[1], deadline);
+            case "frames" -> createFrameSender(arguments[1], deadline);
+            case "pool" -> new HttpPool(arguments[1], deadline, readCredentials())::sendRead;
+            default -> createClientSender(arguments[0], arguments[1], deadline);
+          };
+    }
     var failed = new ConcurrentLinkedQueue<Caller>();
     AtomicLong answeredCount = new AtomicLong();
     AtomicLong pendingCount = new AtomicLong();
     Consumer<Caller> start =
         caller -> {
           pendingCount.incrementAndGet();
+          Sender sender = senders[(int) (caller.number() % senders.length)];
           sender.sendAttempt(
               caller.number(),
               answered -> {
@@ -97,6 +102,17 @@ public final class RetryStorm {
       System.out.println();
     }
     System.exit(0);
+  }
+
+  /** Reconnects as a stub does. */
+  private static Sender createFrameSender(String endpoint, Duration deadline) {
+    FrameStub[] stub = {new FrameStub(endpoint, deadline, READ.toByteArray())};
+    return (number, callback) -> {
+      if (!stub[0].isOpen()) {
+        stub[0] = new FrameStub(endpoint, deadline, READ.toByteArray());
+      }
+      stub[0].sendRead(number, callback);
+    };
   }
 
   private static Credentials readCredentials() throws IOException {

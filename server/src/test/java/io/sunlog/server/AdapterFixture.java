@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 
@@ -72,6 +73,21 @@ final class AdapterFixture {
 
   void waitForQueuedTasks() {
     network.getEventLoops().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
+  }
+
+  /** Blocks every event loop until the returned future is completed. */
+  CompletableFuture<Void> pauseEventLoops() {
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    for (var loop : network.getEventLoops()) {
+      CompletableFuture<Void> pause = new CompletableFuture<>();
+      loop.execute(
+          () -> {
+            pause.complete(null);
+            resumption.join();
+          });
+      pause.join();
+    }
+    return resumption;
   }
 
   Socket connectSocket(InetSocketAddress address) throws Exception {

@@ -144,6 +144,23 @@ class ClientMemoryBoundTest {
   }
 
   @Test
+  void unreadRefusalsOfUnaryCallsAreCharged() throws Exception {
+    var other = fixture.memory.openAccount(() -> true, () -> {}).createProcessingCharge();
+    long admissionLimitBytes = fixture.memory.getLimitBytes() / 4 * 3;
+    other.setBytes(admissionLimitBytes);
+    var client = new RawGrpcClient(fixture.connectSocket(fixture.configuration.grpcAddress()));
+
+    client.startBuffering();
+    for (int count = 0; count < 2000; count++) {
+      client.sendLastMessage(client.startCall(SunlogGrpc.getCreateClientMethod()), new byte[0]);
+    }
+    client.exchangeSettings();
+
+    // The client's window admits fewer than 700 refusals.
+    assertThat(fixture.memory.getUsedBytes() - admissionLimitBytes).isGreaterThan(MIB);
+  }
+
+  @Test
   void unreadUnaryResponsesStayWithinTheBudget() throws Exception {
     ManagedChannel channel = fixture.connectGrpc(null);
     var request = GetSeatRangeRequest.newBuilder().setEventId("e").build();

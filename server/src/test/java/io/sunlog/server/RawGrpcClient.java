@@ -23,6 +23,7 @@ final class RawGrpcClient {
   private final ByteBuf unsentFrames = Unpooled.buffer();
   private int lastStreamId = -1;
   private boolean buffering;
+  private int maxStreamCount;
 
   RawGrpcClient(Socket socket) throws IOException {
     this.socket = socket;
@@ -31,6 +32,10 @@ final class RawGrpcClient {
     socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
     exchangeSettings();
     sendFrame(Http2FrameTypes.SETTINGS, new Http2Flags().ack(true), 0, new byte[0]);
+  }
+
+  int getMaxStreamCount() {
+    return maxStreamCount;
   }
 
   /** Returns the stream id of a new call. */
@@ -92,7 +97,14 @@ final class RawGrpcClient {
       lengthAndType = input.readInt();
       flags = new Http2Flags(input.readByte());
       input.skipNBytes(Integer.BYTES);
-      input.skipNBytes(lengthAndType >>> Byte.SIZE);
+      ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> Byte.SIZE));
+      while ((byte) lengthAndType == Http2FrameTypes.SETTINGS && payload.isReadable()) {
+        char setting = payload.readChar();
+        int value = payload.readInt();
+        if (setting == Http2CodecUtil.SETTINGS_MAX_CONCURRENT_STREAMS) {
+          maxStreamCount = value;
+        }
+      }
     } while ((byte) lengthAndType != Http2FrameTypes.SETTINGS || !flags.ack());
   }
 

@@ -5,19 +5,15 @@ import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.util.AsciiString;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.ParsedSizeLimit;
 import io.sunlog.server.service.ResponseSink;
 import io.sunlog.server.translation.ProtoOutput;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One unary call, from its HEADERS frame to its response. It runs on one event loop. */
@@ -31,7 +27,6 @@ final class UnaryCall implements ResponseSink {
   private final UnaryMethod method;
   private final Caller caller;
   private final OptionalLong deadlineNanos;
-  private final boolean usesGzip;
   private final MemoryAccount.Charge callCharge;
 
   /** Covers an incomplete request, and later the response. */
@@ -40,9 +35,9 @@ final class UnaryCall implements ResponseSink {
   /** Null once the call is answered or cancelled. */
   private volatile @Nullable Http2Stream stream;
 
-  private long prefix;
-  private int receivedBytes;
-  private byte @Nullable [] message;
+  /** Null once the request has started, or the call has ended. */
+  private @Nullable UnaryInput input;
+
   private boolean messageReceived;
 
   UnaryCall(
@@ -57,7 +52,7 @@ final class UnaryCall implements ResponseSink {
     this.method = method;
     this.caller = caller;
     deadlineNanos = UnaryHeaders.parseDeadlineNanos(headers, startNanos);
-    usesGzip = AsciiString.contentEquals(UnaryHeaders.getEncoding(headers), "gzip");
+    input = new UnaryInput(UnaryHeaders.getEncoding(headers));
     transferCharge = account.createTransferCharge();
     callCharge = account.createProcessingCharge();
     callCharge.setBytes(CALL_OVERHEAD_BYTES);
@@ -65,43 +60,34 @@ final class UnaryCall implements ResponseSink {
 
   /** Takes a DATA frame. Anything after the first message is discarded. */
   void readFrame(ByteBuf data, boolean endOfStream) {
-    while (awaitsMessage() && receivedBytes < CallInput.PREFIX_BYTES && data.isReadable()) {
-      prefix = (prefix << Byte.SIZE) | data.readUnsignedByte();
-      if (++receivedBytes == CallInput.PREFIX_BYTES) {
-        allocateMessage(Integer.toUnsignedLong((int) prefix));
-      }
-    }
-    if (awaitsMessage() && message != null) {
-      int offset = receivedBytes - CallInput.PREFIX_BYTES;
-      int byteCount = Math.min(data.readableBytes(), message.length - offset);
-      data.readBytes(message, offset, byteCount);
-      receivedBytes += byteCount;
-      messageReceived = offset + byteCount == message.length;
-      int sizeBytes = message.length;
-      transferCharge.setBytes(messageReceived ? 0 : sizeBytes);
-      if (messageReceived) {
-        callCharge.setBytes(CALL_OVERHEAD_BYTES + (long) sizeBytes);
+    if (input != null && !messageReceived) {
+      messageReceived = input.readFrame(data, this::admitMessageSize);
+      // A refusal of the size has ended the call.
+      if (input != null && messageReceived) {
+        transferCharge.setBytes(0);
+        callCharge.setBytes(CALL_OVERHEAD_BYTES + (long) input.getAllocatedBytes());
         connection.enqueueCall(this);
+      } else if (input != null) {
+        transferCharge.setBytes(input.getAllocatedBytes());
       }
     }
-    if (endOfStream && awaitsMessage()) {
+    if (endOfStream && !messageReceived) {
       failCall(Status.INTERNAL.withDescription("the call ended without a complete request"));
     }
   }
 
-  private boolean awaitsMessage() {
-    return !messageReceived && stream != null;
-  }
-
-  private void allocateMessage(long sizeBytes) {
+  private boolean admitMessageSize(long sizeBytes) {
     if (sizeBytes > GrpcServer.MAX_MESSAGE_BYTES) {
       failCall(GuardedCall.createSizeFailure(GrpcServer.MAX_MESSAGE_BYTES, sizeBytes));
     } else if (sizeBytes > CallInput.MAX_UNRESERVED_BYTES
         && !transferCharge.trySetBytes(sizeBytes)) {
-      addResponse(0, connection.recordRefusal(MemoryAccount.REFUSAL_MESSAGE));
-    } else {
-      message = new byte[(int) sizeBytes];
+      refuseForMemory();
     }
+    return !isClosed();
+  }
+
+  void refuseForMemory() {
+    addResponse(0, connection.recordRefusal(MemoryAccount.REFUSAL_MESSAGE));
   }
 
   /** Parses the received message and starts its request, unless the caller has left. */
@@ -128,24 +114,10 @@ final class UnaryCall implements ResponseSink {
   }
 
   private byte[] takeMessage() throws IOException, StatusException {
-    byte[] bytes = Objects.requireNonNull(message);
-    message = null;
+    UnaryInput completeInput = Objects.requireNonNull(input);
+    input = null;
     callCharge.setBytes(CALL_OVERHEAD_BYTES);
-    if (prefix >>> Integer.SIZE == 0) {
-      return bytes;
-    }
-    if (!usesGzip) {
-      throw Status.UNIMPLEMENTED
-          .withDescription("a compressed message needs the grpc-encoding gzip")
-          .asException();
-    }
-    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      bytes = input.readNBytes(GrpcServer.MAX_MESSAGE_BYTES + 1);
-    }
-    if (bytes.length > GrpcServer.MAX_MESSAGE_BYTES) {
-      throw GuardedCall.createSizeFailure(GrpcServer.MAX_MESSAGE_BYTES, bytes.length).asException();
-    }
-    return bytes;
+    return completeInput.decodeMessage();
   }
 
   @Override
@@ -166,7 +138,7 @@ final class UnaryCall implements ResponseSink {
   private @Nullable Http2Stream takeStream() {
     Http2Stream openStream = stream;
     stream = null;
-    message = null;
+    input = null;
     return openStream;
   }
 

@@ -76,17 +76,9 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     sliceTask = new CoalescedTask(network.getCurrentAfterPollExecutor(), this::executeCalls);
   }
 
-  /** Returns the call on {@code stream}, or null if it has been refused. */
+  /** Returns the call on {@code stream}, or null if it has failed with a status. */
   @Nullable UnaryCall startCall(Http2Stream stream, UnaryMethod method, Http2Headers headers) {
     MemoryAccount account = client.getAccount();
-    if (!account.hasCallCapacity()) {
-      var _ =
-          sendResponse(
-              stream,
-              recordRefusal(MemoryAccount.REFUSAL_MESSAGE),
-              (refusal, output) -> output.writeFields(refusal));
-      return null;
-    }
     Caller caller;
     try {
       caller = authenticator.authenticateCaller(headers.get(HttpHeaderNames.AUTHORIZATION));
@@ -100,7 +92,13 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
       sendFailure(stream, Status.UNAVAILABLE.withDescription(message));
       return null;
     }
-    return new UnaryCall(this, stream, method, headers, caller, account);
+    boolean hasCapacity = account.hasCallCapacity();
+    // A refusal is charged too, because it waits for the client's flow control window.
+    UnaryCall call = new UnaryCall(this, stream, method, headers, caller, account);
+    if (!hasCapacity) {
+      call.refuseForMemory();
+    }
+    return call;
   }
 
   void enqueueCall(UnaryCall call) {

@@ -36,13 +36,13 @@ final class UnaryHeaders {
 
   /** Returns the only headers of a call that fails with {@code status}. */
   static Http2Headers encodeFailure(Status status) {
+    // A header's value must not start or end with a space.
+    String message = Objects.requireNonNullElse(status.getDescription(), "").strip();
     return new DefaultHttp2Headers()
         .add(RESPONSE_HEADERS)
         .add(ACCEPTED_ENCODING, "gzip")
         .addInt(STATUS, status.getCode().value())
-        .add(
-            MESSAGE,
-            MESSAGE_ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), "")));
+        .add(MESSAGE, MESSAGE_ESCAPER.escape(message));
   }
 
   /** Returns the name of the compression of the call's compressed messages. */

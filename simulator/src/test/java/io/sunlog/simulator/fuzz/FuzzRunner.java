@@ -5,6 +5,7 @@ import io.sunlog.node.storage.CompressedFeedFuzzTarget;
 import io.sunlog.node.storage.StorageFuzzTarget;
 import io.sunlog.node.storage.TransferFuzzTarget;
 import io.sunlog.node.transport.ConnectionFuzzTarget;
+import io.sunlog.server.grpc.UnaryFuzzTarget;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ public final class FuzzRunner {
           "connection",
           "message",
           "transfer",
+          "unary",
           "inventory",
           "log",
           "feed",
@@ -64,6 +66,7 @@ public final class FuzzRunner {
       case "archive" -> new ArchiveFuzzTarget();
       case "message" -> new MessageFuzzTarget();
       case "transfer" -> new TransferFuzzTarget();
+      case "unary" -> new UnaryFuzzTarget();
       case "inventory" -> new InventoryFuzzTarget();
       case "log", "feed", "snapshot", "snapshot-data", "identity" -> new StorageFuzzTarget(name);
       case "compressed-feed" -> new CompressedFeedFuzzTarget();
