@@ -196,6 +196,7 @@ final class EventStore {
       List<CatalogPage> pages,
       StoredBytes events) {
     List<EventSlot> kept;
+    Catalog stored;
     synchronized (this) {
       if (!previous.equals(catalog)) {
         throw new IllegalStateException("another snapshot was saved after this one's capture");
@@ -212,17 +213,19 @@ final class EventStore {
         }
       }
       kept = new ArrayList<>(slots.values());
+      stored = catalog;
       unsavedBytes = 0;
       snapshotNeeded = captureNumber <= repairCaptureCount;
     }
-    kept.forEach(this::locateStoredParts);
+    for (EventSlot slot : kept) {
+      // A lookup decodes a page. Under the lock, the loop would starve the commands that need it.
+      locateStoredParts(slot, stored.findEvent(slot.eventId));
+    }
   }
 
-  private synchronized void locateStoredParts(EventSlot slot) {
+  private synchronized void locateStoredParts(EventSlot slot, Catalog.@Nullable Location location) {
     if (slot.storedImage != null) {
-      EventPart.locateParts(
-          slot.storedImage.getParts(),
-          Objects.requireNonNull(catalog.findEvent(slot.eventId)).bytes());
+      EventPart.locateParts(slot.storedImage.getParts(), Objects.requireNonNull(location).bytes());
     }
   }
 
