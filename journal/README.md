@@ -508,6 +508,7 @@ Bugs:
 - [Independent test of the rollback rules](independent-test-rollbacks.md)
 - [Independent test of the upgrade, the settings and operators' changes](independent-test-admin.md)
 - [Independent test of transactions, groups, presales, streams and schedules](independent-test-sales.md)
+- [Independent test of unary gRPC and of retry storms](independent-test-edge.md)
 - [Independent test: outages, grants and the controller](independent-test-outages-and-controller.md)
 - [Independent test: upgrades, the archive, the feed's files and transfers](independent-test-data.md)
 - [Review of background execution, resending and the handoff's last commits](review-of-background-execution.md)

@@ -56,7 +56,12 @@ The last variant lowers the median by 0.4 ms and not the p99. The guess had been
 | Frankfurt's first 200 ms, in which 99% were slow | A client shares the reads of a summary only once it knows its size. Until the first answer it sent about 500 reads of 50 kB | Equal reads are 2 ms apart until the first answer |
 | The first 100 ms of both | A replica leaves its single thread only after that has saturated, and then runs the other threads' code for the first time | A replica of the sale's region leaves it 2 s before an announced opening |
 
-What remains is spread out: a young collection every 3 s on each busy gateway, which allocates 300 MB a second with no site above 6%, and fsyncs of 3 to 15 ms on the one disk that nine replicas share.
+One run after these changes had 47 ms in Tokyo and 35 in Frankfurt, whose first second fell from 72 to 98 ms to 42. Another had 78 and 45, with single seconds near 100 ms.
+So the first cause was only a part: the execution thread still stalled for 20 ms at a snapshot, without using CPU time. A lock profile showed the rest.
+After each save, the snapshot's thread looked up every resident event in the new catalog under the store's monitor, and took that again before a waiting command could.
+The lookups now precede the lock. With 2,000 events on three replicas, the waits of over 1 ms at a first snapshot fell from 46, 20 and 8 ms in all to 2, 5 and 2.
+
+What remains is spread out: a young collection of 0.2 to 0.3 s every 1.5 to 3 s on each busy gateway, which allocates 300 to 500 MB a second with no site above 6%, and fsyncs of 3 to 15 ms on the one disk that nine replicas share. A larger soft heap limit is the next attempt.
 
 ## Compiler options
 
