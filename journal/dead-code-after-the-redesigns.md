@@ -4,6 +4,8 @@
 removed 1,623. The guess was that they had left about 1,400 lines of unused or repeated code. **That guess was wrong:
 this search found 277.** The rest cannot go without removing a mechanism, and so changing behaviour.
 
+The redesigns ended 1,818 lines smaller (49,865). The features that followed raised the two modules to 58,286 lines.
+
 ## Search
 
 | Method | Result |

@@ -43,6 +43,11 @@ The options under "Rejected" were reasoned, not built. These were found by tests
 - Periodic writes delay other writes on a disk whose fsync takes 500 ms. That made one case of `ReplayTest` take 2.59 s instead of 2.06 s, because the replica then yielded the election. A guess that the periodic writes' own latency samples caused this was wrong: omitting them changed nothing. The case passes again since the set-up's timing changed.
 - On real processes, `COMMIT_UNREACHABLE` was logged between a returning holder's heartbeat and its first reply. It now waits 2 s.
 
+## The window on real processes
+
+Nine replicas on `paired.yaml`, with the leader in Tokyo and four sequential writers there. Tokyo and Seoul were cut from the other six, five times.
+The leader acknowledged 88 to 103 writes beyond the highest commit index that the six knew, over 0.81 to 0.88 s, and then none. Only those writes are exposed to LOSS-12.
+
 ## What did not become redundant
 
 Only the count of replying peers was deleted. At first, the planted bugs of the required position, the wait for holders, `TransferReporter` and `HolderBackoff` survived their tests, which looked like redundancy.
