@@ -61,7 +61,18 @@ So the first cause was only a part: the execution thread still stalled for 20 ms
 After each save, the snapshot's thread looked up every resident event in the new catalog under the store's monitor, and took that again before a waiting command could.
 The lookups now precede the lock. With 2,000 events on three replicas, the waits of over 1 ms at a first snapshot fell from 46, 20 and 8 ms in all to 2, 5 and 2.
 
-What remains is spread out: a young collection of 0.2 to 0.3 s every 1.5 to 3 s on each busy gateway, which allocates 300 to 500 MB a second with no site above 6%, and fsyncs of 3 to 15 ms on the one disk that nine replicas share. A larger soft heap limit is the next attempt.
+What remains is spread out: a young collection of 0.2 to 0.3 s every 1.5 to 3 s on each busy gateway, which allocates 300 to 500 MB a second with no site above 6%, and fsyncs of 3 to 15 ms on the one disk that nine replicas share.
+
+After all of these changes, four alternating runs on an idle machine with 32 Intel cores, all valid and linearizable. The table above is from AMD cores, so the two compare only roughly.
+
+| Write p99; read p99, in ms | Tokyo (target 41) | Frankfurt (29) |
+|---|---|---|
+| Default | 38.8; 37.3 | 28.2; 27.3 |
+| | 45.9; 43.4 | 31.9; 30.7 |
+| `-Xms3500m`, for fewer collections | 46.0; 43.3 | 37.6; 36.8 |
+| | 41.1; 39.2 | 30.2; 28.7 |
+
+**One default run meets both targets, and the other misses them by 5 and 3 ms.** The larger heap shows no gain. The slower runs' seconds were not traced.
 
 ## Compiler options
 
