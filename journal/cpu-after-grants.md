@@ -30,4 +30,14 @@ A distant replica's protocol thread rose from 14% of a core to 19 to 25%. During
 | One period for a distant replica's whole loop | [Measured before](design-rate-cpu.md#what-failed): 20% there, for 5 ms |
 
 The rest is the price of grants and conditional commit, which lower the mean of all operations from 68 to 56 ms. `regional_leases: false` saves the grants' share.
+On an idle machine with 32 Intel cores, one run with grants and two without (the mean is from the first of them, and the regions' p99 from the second):
+
+| `follow-the-sun.yaml --time-scale 0.15` | Default | `regional_leases=false` |
+|---|---|---|
+| CPU s per million | 114 | 103, 105 |
+| Settled mean of all operations, ms | 55.4 | 65.5 |
+| Settled write p99 of Seoul in Tokyo's sale; of London in Frankfurt's; of London in Virginia's | 262; 263; 258 | 47; 35; 93 |
+
+So grants cost about a tenth of the CPU time, and the neighbours' write p99: a tenth of their catalog's traffic is for other regions' events, and such a write passes through the distant holder.
+
 The target is not reachable with these batch intervals: the cost is for each iteration, and longer intervals contradict the target of a p99 within 3 ms of the floor.
