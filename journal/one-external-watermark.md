@@ -55,3 +55,19 @@ Ignoring the counter was rejected: a periodic write stores the witnessed commit 
 - A stopped replica loses its watermark once 1,024 others have been written on its machine.
 
 `CopyDetector` keeps its inode check, and `RollbackRepair` its conditions: a watermark is still only a lower bound after a run on another machine.
+
+## Review of the replaced tests
+
+A reviewer (a model) compared the four former test classes of the marks with today's, by reading only.
+
+**LOSS-220, not yet reproduced.** `ExternalWatermark.readNewestSlot` takes a corrupt newest slot for a torn write, and uses the older one. A rollback of exactly the last acknowledged write then passes as valid.
+30b2e9ac detected that (`rollbackIsDetectedAfterAStartThatCrashesAtAnyOperation[OLDER_SNAPSHOT_WITH_CORRUPT_RECORD]`). A loss should also need the first two conditions of LOSS-12.
+
+| Former case | Gap |
+|---|---|
+| The same test with `EMPTIED_LOG`, `SNAPSHOT_WITHOUT_METADATA`, `OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY` | Missing. Corrupt and unreadable marks have no crash loop |
+| `corruptMarkStaysEvidenceIfItsStartCrashes` | No replacement |
+| `inspectionFindsARollbackBesideAnOlderMarkInAnotherRuntimeDirectory` | Only the directory listing is tested |
+| `deletesOnlyOldMarksOfAbsentDirectories`, `oldTruncatedMarkExposesARollbackAfterTheCleanup` | The cleanup now deletes an existing directory's watermark after 1,024 newer ones |
+| `tornMarkExposesARollbackAndIsNoEvidenceOtherwise` | No torn sectors with large metadata |
+| `reportsLossOfTheLastWriteOnce`, `longerLogWithoutTheLastEntryIsDamaged` | No variants with restarts |
