@@ -20,5 +20,5 @@ WRONG-65 requires that one correct clock keeps a hold against fast clocks on all
 Dividing every clock's rate and multiplying every delay by 1.05 gives the second run. The fault model bounds no delay, and replicas have no other source of time: a wall clock is scaled like the rest.
 So no protocol, with any messages, satisfies both rows. [Round-trip bounds](round-trip-clock-bounds.md) separate rates from delays, but measure only the ratio of two rates.
 
-We keep the side that is never early, and the [guarantees](../docs/guarantees.md#limits) state the lateness. The expected failure became `ClockFaultTest.slowClocksOfOneReplicaLengthenHoldOnlyByTheirRate`: the hold lasts from 31.4 to 32 s.
+We keep the side that is never early, and the [guarantees](../docs/concepts/guarantees.md#limits) state the lateness. The expected failure became `ClockFaultTest.slowClocksOfOneReplicaLengthenHoldOnlyByTheirRate`: the hold lasts from 31.4 to 32 s.
 Comparing raw clocks would keep one peer's NTP slew from lengthening holds. It was not done, because a boot clock that NTP corrects is the only witness against a batch of fast oscillators.

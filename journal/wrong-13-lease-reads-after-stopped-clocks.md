@@ -47,4 +47,4 @@ A fresher token needs a round trip to the gateway, and only shortens the interva
 
 The expected failure became two tests of `StoppedCallerClockTest`. In `leasesGiveNoStaleReadIfOneReplicasClockRuns`, the caller and either replica stop.
 In `threeStoppedClocksAffectNoWriteAndNoReadAfterTheLease`, all three stop: a second order for the seat fails, and after 1 s no read is answered.
-The [guarantees](../docs/guarantees.md#clock-assumptions) state the assumption.
+The [guarantees](../docs/concepts/guarantees.md#clock-assumptions) state the assumption.

@@ -70,4 +70,4 @@ The third case leaves only the choice of the limit: tolerating k lets one slow c
 [Round-trip bounds](round-trip-clock-bounds.md) fix the first, and discard at each reply. `successorDoesNotInheritTheGainOfFastClocks` now also runs at 40%.
 
 **Safe behaviour.** The expected failure became `LogTimeTest.equallyFastClocksOnAllReplicasShortenHoldOnlyByTheirRate`. The hold lasts `ttl_s` on the fast clocks, its seat is sold once, and its own purchase is rejected.
-The [guarantees](../docs/guarantees.md#clock-assumptions) state the assumption.
+The [guarantees](../docs/concepts/guarantees.md#clock-assumptions) state the assumption.

@@ -10,6 +10,6 @@
 
 **Attempts and alternatives.** One attempt. Not reporting the indexes during the attempts was rejected by reasoning: the peers would declare them lost during a short read error.
 
-**Cost and limits.** For the 30 attempts, such reads still fail and the copy still counts as complete. Afterwards, records without another copy are `log_compacted` until the file is readable again. That breaks no promise: every other copy is then expired or lost, and a record that no disk can return is [documented as lost](../docs/guarantees.md#durability). The reader is told of the gap, and the entry keeps its effect.
+**Cost and limits.** For the 30 attempts, such reads still fail and the copy still counts as complete. Afterwards, records without another copy are `log_compacted` until the file is readable again. That breaks no promise: every other copy is then expired or lost, and a record that no disk can return is [documented as lost](../docs/concepts/guarantees.md#durability). The reader is told of the gap, and the entry keeps its effect.
 
 **Tests.** `FeedReadErrorTest.fullyUnreadableSegmentCountsAsLostUntilItsErrorsEnd` failed before the fix. The script is `unreadable_oldest_segment_blocks_backups.py`.

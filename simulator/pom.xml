@@ -40,7 +40,7 @@
   </dependencies>
 
   <profiles>
-    <!-- Runs Jazzer on the parsers; see docs/fuzzing.md. -->
+    <!-- Runs Jazzer on the parsers; see docs/internals/fuzzing.md. -->
     <profile>
       <id>fuzz</id>
       <properties>

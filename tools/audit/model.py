@@ -1,4 +1,4 @@
-"""A sequential model of one single-row event, written from docs/inventory.md."""
+"""A sequential model of one single-row event, written from docs/reference/inventory.md."""
 
 from collections import namedtuple
 

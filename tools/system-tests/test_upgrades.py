@@ -1,4 +1,4 @@
-"""Upgrades from the build in RELEASED_CHECKOUT, by the procedure of docs/upgrades.md and with faults.
+"""Upgrades from the build in RELEASED_CHECKOUT, by the procedure of docs/operations/upgrades.md and with faults.
 
 REPLICA_COUNT (default 3) sets the cluster's size, and SEED the times of the kills.
 """

@@ -1,4 +1,6 @@
-/** The continuous archive and the point-in-time restore, which docs/archive.md describes. */
+/**
+ * The continuous archive and the point-in-time restore, which docs/operations/archive.md describes.
+ */
 @NullMarked
 package io.sunlog.archive;
 

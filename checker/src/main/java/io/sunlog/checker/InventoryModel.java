@@ -26,8 +26,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sequential model of the ticket inventory, written from docs/inventory.md and sharing no code
- * with the inventory. Not thread-safe.
+ * A sequential model of the ticket inventory, written from docs/reference/inventory.md and sharing
+ * no code with the inventory. Not thread-safe.
  *
  * <p>Requests must have passed validation. Session fields are ignored. A returned response sets
  * only {@code outcome}, {@code reason} and the result; compare it with {@link #hasSameResult}.

@@ -10,8 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Requests on the example map of docs/inventory.md, with the results that its rules give. The first
- * write has index 3. Row A is seats 0 to 9, B is 10 to 21, C is 22 to 24, and Standing 25 to 28.
+ * Requests on the example map of docs/reference/inventory.md, with the results that its rules give.
+ * The first write has index 3. Row A is seats 0 to 9, B is 10 to 21, C is 22 to 24, and Standing 25
+ * to 28.
  */
 final class BoxOfficeScript {
   record Step(Request request, Response expected) {}

@@ -9,7 +9,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Examples from docs/inventory.md. Event e has the rows 0-2, 3-5 and 6 (a), and 7-10 (b). */
+/**
+ * Examples from docs/reference/inventory.md. Event e has the rows 0-2, 3-5 and 6 (a), and 7-10 (b).
+ */
 final class InventoryModelTest {
   private final InventoryModel model = new InventoryModel();
   private long index;

@@ -39,7 +39,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The ticket inventory as a state machine. docs/inventory.md states its rules. */
+/** The ticket inventory as a state machine. docs/reference/inventory.md states its rules. */
 public final class Inventory implements StateMachine {
   /** Several times the usual cost of a buyer's command. */
   private static final long SALE_COMMAND_NANOS = 4000;

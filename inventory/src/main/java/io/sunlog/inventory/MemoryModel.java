@@ -3,7 +3,7 @@ package io.sunlog.inventory;
 /**
  * The modelled size of each part of the inventory: an upper estimate of its heap with 8-byte
  * references. The sizes decide the results of log entries, so they must never change.
- * docs/inventory.md lists them.
+ * docs/reference/inventory.md lists them.
  */
 final class MemoryModel {
   /** For each seat of a block that has a held or sold seat. */

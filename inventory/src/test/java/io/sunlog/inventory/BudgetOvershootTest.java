@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * The two writes that add most to the modelled size stay within the figure of docs/inventory.md.
+ * The two writes that add most to the modelled size stay within the figure of
+ * docs/reference/inventory.md.
  */
 final class BudgetOvershootTest {
   private static final long MAX_OVERSHOOT_BYTES = 12 << 20;

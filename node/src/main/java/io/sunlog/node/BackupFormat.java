@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The constants and encodings of a backup file, which docs/storage.md describes. */
+/** The constants and encodings of a backup file, which docs/internals/storage.md describes. */
 public final class BackupFormat {
   static final int MAGIC = 0x534c424b;
   static final int VERSION = Versions.BACKUP_FORMAT;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Uses the box office with the JSON of docs/inventory.md and docs/api.md. */
+/** Uses the box office with the JSON of docs/reference/inventory.md and docs/reference/api.md. */
 @Timeout(120)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BoxOfficeHttpTest {

@@ -45,7 +45,9 @@ class FeedStreamIndexTest {
 
   @TempDir Path directory;
 
-  /** docs/api.md: once next_index exceeds index, every acknowledged write has been seen. */
+  /**
+   * docs/reference/api.md: once next_index exceeds index, every acknowledged write has been seen.
+   */
   @Test
   void laggingReplicaDoesNotReportStreamAsCaughtUp() throws Exception {
     SunlogNode node = createNode(() -> createAnswer(BARRIER_INDEX), () -> LAST_FEED_INDEX);

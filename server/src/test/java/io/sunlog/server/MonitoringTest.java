@@ -131,7 +131,7 @@ class MonitoringTest {
         });
     String metrics = cluster.sendGet(leader, "/metrics").body();
     assertThat(metrics).doesNotContain(MonitoredCluster.EVENT_ID);
-    assertThat(Files.readString(Path.of("../docs/monitoring.md")))
+    assertThat(Files.readString(Path.of("../docs/operations/monitoring.md")))
         .contains(
             Pattern.compile("# TYPE sunlog_(\\w+)")
                 .matcher(metrics)

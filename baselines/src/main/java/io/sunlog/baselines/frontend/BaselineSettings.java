@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The settings of a baseline's replicas. docs/baselines.md defines them, and
+ * The settings of a baseline's replicas. docs/internals/baselines.md defines them, and
  * journal/peer-baselines.md has the measurements behind the defaults.
  *
  * @param leaderIsOnlyGateway whether only the leader reports that it is ready, so that clients send

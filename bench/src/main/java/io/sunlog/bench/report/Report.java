@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The content of {@code report.json}, with names in snake case. docs/benchmark.md defines them. */
+/**
+ * The content of {@code report.json}, with names in snake case. docs/reference/benchmark.md defines
+ * them.
+ */
 public record Report(
     int version,
     Parameters parameters,

@@ -13,7 +13,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
-/** Converts the lines of a seat manifest to sections and categories. docs/cli.md has the format. */
+/**
+ * Converts the lines of a seat manifest to sections and categories. docs/reference/cli.md has the
+ * format.
+ */
 final class SeatManifest {
   private static final int MAX_SECTION_NAME_BYTES = 64;
   private static final int MAX_ROW_NAME_BYTES = 16;

@@ -42,8 +42,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Writes a new archive for {@link CompatibilityTest}, with the command in docs/testing.md. The
- * simulator runs the production storage code, and lets a script decide what the files contain.
+ * Writes a new archive for {@link CompatibilityTest}, with the command in
+ * docs/internals/testing.md. The simulator runs the production storage code, and lets a script
+ * decide what the files contain.
  */
 class FixtureGenerator {
   private static final String EVENT_ID = "final";

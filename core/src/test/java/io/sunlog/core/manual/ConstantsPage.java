@@ -27,8 +27,8 @@ import javax.tools.StandardJavaFileManager;
 import javax.tools.ToolProvider;
 
 /**
- * Generates docs/constants.md from the values and the Javadoc of the core's constants. The rows are
- * sorted by name, so the page does not depend on the layout of the sources.
+ * Generates docs/internals/constants.md from the values and the Javadoc of the core's constants.
+ * The rows are sorted by name, so the page does not depend on the layout of the sources.
  */
 final class ConstantsPage {
   static final String UPDATE_COMMAND =
@@ -38,7 +38,7 @@ final class ConstantsPage {
       """
       # Tuning constants
 
-      The timeouts, thresholds and sizes of the [protocol](protocol.md), by package of `core`. They are compiled in: [configuration](configuration.md) has what an operator can set, and [architecture](architecture.md#bounds) the memory bounds.
+      The timeouts, thresholds and sizes of the [protocol](../protocol.md), by package of `core`. They are compiled in: [configuration](../operations/configuration.md) has what an operator can set, and [architecture](architecture.md#bounds) the memory bounds.
       This page is generated from the constants and their Javadoc, and a test fails unless it is current:
 
           %s

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ConstantsPageTest {
-  private static final Path PAGE = Path.of("../docs/constants.md");
+  private static final Path PAGE = Path.of("../docs/internals/constants.md");
 
   @TempDir Path directory;
 
@@ -27,7 +27,7 @@ class ConstantsPageTest {
     assertThat(lines)
         .withFailMessage(
             () ->
-                "docs/constants.md is outdated: it lacks %s and has %s. Run: %s"
+                "docs/internals/constants.md is outdated: it lacks %s and has %s. Run: %s"
                     .formatted(
                         expectedLines.stream().filter(line -> !lines.contains(line)).toList(),
                         lines.stream().filter(line -> !expectedLines.contains(line)).toList(),

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures how many reads conflict at a lease holder, in simulated time, on one sale of
- * two-sales.yaml. Arguments: writes a second, seconds, seed. docs/inventory.md has the command.
+ * two-sales.yaml. Arguments: writes a second, seconds, seed. docs/reference/inventory.md has the
+ * command.
  */
 public final class ConflictModel {
   private static final int EVENT_COUNT = 24;

@@ -1,4 +1,7 @@
-/** A replica's durable state: log, metadata, snapshots and change feed. See docs/storage.md. */
+/**
+ * A replica's durable state: log, metadata, snapshots and change feed. See
+ * docs/internals/storage.md.
+ */
 @NullMarked
 package io.sunlog.node.storage;
 

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record Diagnosis(
     State state, String summary, String advice, List<Integer> replicas, int leader) {
-  /** docs/monitoring.md defines the states. */
+  /** docs/operations/monitoring.md defines the states. */
   public enum State {
     HEALTHY,
     DEGRADED,

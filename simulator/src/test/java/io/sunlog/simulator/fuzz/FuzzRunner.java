@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs Jazzer on each target in a process of its own. docs/fuzzing.md gives the command. */
+/**
+ * Runs Jazzer on each target in a process of its own. docs/internals/fuzzing.md gives the command.
+ */
 public final class FuzzRunner {
   static final List<String> TARGET_NAMES =
       List.of(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Compares the inventory with the checker's independent model of docs/inventory.md. */
+/** Compares the inventory with the checker's independent model of docs/reference/inventory.md. */
 final class InventoryDifferentialTest {
   private static final int SEED_COUNT = Integer.getInteger("inventory.seedCount", 100);
   private static final int STEP_COUNT = 1500;

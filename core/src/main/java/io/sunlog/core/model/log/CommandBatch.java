@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * Immutable commands in the encoding that their gateway gave them. The same bytes go to the leader,
  * the followers and the disks. Only a {@link CommandCursor} reads beyond the header.
  *
- * <p>docs/storage.md describes the layout.
+ * <p>docs/internals/storage.md describes the layout.
  */
 public final class CommandBatch {
   public static final int MAX_COMMAND_COUNT = 1024;

@@ -1,6 +1,6 @@
 package io.sunlog.core.model.support;
 
-/** The versions of this release. docs/upgrades.md has the rules for raising them. */
+/** The versions of this release. docs/operations/upgrades.md has the rules for raising them. */
 public final class Versions {
   /** The version of the handshake, the frames, the messages and the log entries. */
   public static final int PROTOCOL = 4;
