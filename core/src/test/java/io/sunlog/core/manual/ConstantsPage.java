@@ -13,7 +13,7 @@ import java.text.DecimalFormatSymbols;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,8 +27,8 @@ import javax.tools.StandardJavaFileManager;
 import javax.tools.ToolProvider;
 
 /**
- * Generates docs/internals/constants.md from the values and the Javadoc of the core's constants.
- * The rows are sorted by name, so the page does not depend on the layout of the sources.
+ * Generates docs/internals/constants.md from the values of the core's constants. The rows are
+ * sorted by name, so the page does not depend on the layout of the sources.
  */
 final class ConstantsPage {
   static final String UPDATE_COMMAND =
@@ -38,10 +38,13 @@ final class ConstantsPage {
       """
       # Tuning constants
 
-      The timeouts, thresholds and sizes of the [protocol](../protocol.md), by package of `core`. They are compiled in: [configuration](../operations/configuration.md) has what an operator can set, and [architecture](architecture.md#bounds) the memory bounds.
-      This page is generated from the constants and their Javadoc, and a test fails unless it is current:
+      The timeouts, thresholds and sizes of the [protocol](../protocol.md), by class of `core`, whose Javadoc has the reasons. They are compiled in: [configuration](../operations/configuration.md) has what an operator can set, and [architecture](architecture.md#bounds) the memory bounds.
+      This page is generated, and a test fails unless it is current:
 
           %s
+
+      | Class | Constants |
+      |---|---|
       """
           .formatted(UPDATE_COMMAND);
 
@@ -57,7 +60,7 @@ final class ConstantsPage {
 
   private final Elements elements;
 
-  /** The rows by package, and then by class and constant. */
+  /** The formatted values by qualified class name, and then by constant name. */
   private final Map<String, Map<String, String>> rows = new TreeMap<>();
 
   private ConstantsPage(Elements elements) {
@@ -93,11 +96,12 @@ final class ConstantsPage {
     String fileName = Path.of(unit.getSourceFile().getName()).getFileName().toString();
     TypeElement type = elements.getTypeElement(packageName + "." + fileName.replace(".java", ""));
     if (type != null) {
-      addType(packageName.replace(BASE_PACKAGE + ".", ""), type.getSimpleName() + ".", type);
+      addType(packageName.replace(BASE_PACKAGE + ".", ""), type);
     }
   }
 
-  private void addType(String packageName, String prefix, TypeElement type) {
+  private void addType(String packageName, TypeElement type) {
+    String className = type.getQualifiedName().toString().replace(BASE_PACKAGE + ".", "");
     for (VariableElement field : ElementFilter.fieldsIn(type.getEnclosedElements())) {
       String name = field.getSimpleName().toString();
       if (field.getModifiers().contains(Modifier.STATIC)
@@ -105,34 +109,23 @@ final class ConstantsPage {
           && value.doubleValue() > 0
           && !OMITTED_NAME.matcher(name).matches()
           && (isDuration(name) || !FORMAT_PACKAGE.matcher(packageName).matches())) {
-        rows.computeIfAbsent(packageName, _ -> new TreeMap<>())
-            .put(prefix + name, formatValue(name, value) + " | " + formatJavadoc(field));
+        rows.computeIfAbsent(className, _ -> new TreeMap<>()).put(name, formatValue(name, value));
       }
     }
     for (TypeElement nested : ElementFilter.typesIn(type.getEnclosedElements())) {
-      addType(packageName, prefix + nested.getSimpleName() + ".", nested);
+      addType(packageName, nested);
     }
   }
 
   private String formatPage() {
     StringBuilder page = new StringBuilder(HEADER);
     rows.forEach(
-        (packageName, cellsByName) -> {
-          page.append("\n## `").append(packageName).append("`\n\n");
-          page.append("| Constant | Value | Comment |\n|---|---|---|\n");
-          cellsByName.forEach(
-              (name, cells) -> page.append(("| `" + name + "` | " + cells).strip()).append(" |\n"));
+        (className, valuesByName) -> {
+          StringJoiner row = new StringJoiner("; ", "| `" + className + "` | ", " |\n");
+          valuesByName.forEach((name, value) -> row.add("`" + name + "` " + value));
+          page.append(row);
         });
     return page.toString();
-  }
-
-  private String formatJavadoc(VariableElement field) {
-    return Objects.requireNonNullElse(elements.getDocComment(field), "")
-        .replaceAll("\\s+", " ")
-        .replaceAll("\\{@\\w+ #?([^}]*)}", "`$1`")
-        .replace("<p>", "")
-        .replace("|", "\\|")
-        .strip();
   }
 
   private static boolean isDuration(String name) {

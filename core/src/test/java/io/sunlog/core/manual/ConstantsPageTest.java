@@ -36,7 +36,7 @@ class ConstantsPageTest {
   }
 
   @Test
-  void pageDependsOnValuesAndJavadocButNotOnLayout() throws IOException {
+  void pageDependsOnValuesButNotOnLayout() throws IOException {
     String page =
         generatePage(
             """
@@ -59,11 +59,7 @@ class ConstantsPageTest {
             """);
 
     assertThat(page)
-        .endsWith(
-            """
-            | `Sample.MAX_BYTES` | 2 MiB | |
-            | `Sample.WAIT_NANOS` | 1.5 s | The wait for `w` replies. |
-            """)
+        .endsWith("| `read.Sample` | `MAX_BYTES` 2 MiB; `WAIT_NANOS` 1.5 s |\n")
         .isEqualTo(rearrangedPage);
   }
 
