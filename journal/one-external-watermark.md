@@ -60,14 +60,31 @@ Ignoring the counter was rejected: a periodic write stores the witnessed commit 
 
 A reviewer (a model) compared the four former test classes of the marks with today's, by reading only.
 
-**LOSS-220, not yet reproduced.** `ExternalWatermark.readNewestSlot` takes a corrupt newest slot for a torn write, and uses the older one. A rollback of exactly the last acknowledged write then passes as valid.
-30b2e9ac detected that (`rollbackIsDetectedAfterAStartThatCrashesAtAnyOperation[OLDER_SNAPSHOT_WITH_CORRUPT_RECORD]`). A loss should also need the first two conditions of LOSS-12.
+It found LOSS-220 and six gaps.
 
-| Former case | Gap |
+### LOSS-220: a corrupt slot hid a rollback
+
+The two slots were written in turn, and a reader took an invalid one for a torn write. If the newest slot was corrupt instead, the older one passed for the acknowledged state,
+and a rollback of exactly the last write went undetected. 30b2e9ac had detected that, by the second copy within a sector that the slots were thought to replace. That was a wrong guess: the slots covered tearing, and the copy covered corruption.
+`rollbackOfTheLastWriteIsDetectedAlthoughOneSlotIsCorrupt` failed for both slots before the fix.
+
+| Option | Result |
 |---|---|
-| The same test with `EMPTIED_LOG`, `SNAPSHOT_WITHOUT_METADATA`, `OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY` | Missing. Corrupt and unreadable marks have no crash loop |
-| `corruptMarkStaysEvidenceIfItsStartCrashes` | No replacement |
-| `inspectionFindsARollbackBesideAnOlderMarkInAnotherRuntimeDirectory` | Only the directory listing is tested |
-| `deletesOnlyOldMarksOfAbsentDirectories`, `oldTruncatedMarkExposesARollbackAfterTheCleanup` | The cleanup now deletes an existing directory's watermark after 1,024 newer ones |
-| `tornMarkExposesARollbackAndIsNoEvidenceOtherwise` | No torn sectors with large metadata |
-| `reportsLossOfTheLastWriteOnce`, `longerLogWithoutTheLastEntryIsDamaged` | No variants with restarts |
+| Report damage if either slot is invalid | Safe, but a power loss during a write flags an intact disk if the runtime directory is on a disk. Three such replicas would stop the cluster |
+| Two copies in each slot | Four records and another layout, for the same protection |
+| Write both slots, each with its fsync | Correct, with a second fsync for each commit if the runtime directory is on a disk |
+| **Write one slot, fsync, and write the other** | Chosen. The next write begins with the unsynced slot, so one slot is always durable. It adds one write to memory for each fsync of the log, and the layout is unchanged |
+
+A power loss can lose the unsynced copy. A corrupt slot after that reboot is no worse than LOSS-12, in which a reboot erases the whole watermark.
+
+### The gaps
+
+| Former case | Now |
+|---|---|
+| `rollbackIsDetectedAfterAStartThatCrashesAtAnyOperation` with `EMPTIED_LOG`, `SNAPSHOT_WITHOUT_METADATA`, `OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY` | The same kinds in `startThatNeverVotesChangesNoEvidenceWhereverItCrashes` |
+| The same with a corrupt mark, and `corruptMarkStaysEvidenceIfItsStartCrashes` | `corruptWatermarkStaysEvidenceWhereverAStartCrashes`, which also failed before the fix |
+| The same with an unreadable mark | `unreadableWatermarkRefusesTheStartAndStaysEvidence`. The start ends before it changes anything |
+| `inspectionFindsARollbackBesideAnOlderMarkInAnotherRuntimeDirectory` | `inspectionFindsARollbackBesideAnOlderWatermark`, in both orders |
+| `tornMarkExposesARollbackAndIsNoEvidenceOtherwise` | `tornSlotExposesARollbackAndIsNoEvidenceOtherwise` tears at every byte. It failed before the fix |
+| `reportsLossOfTheLastWriteOnce`, `longerLogWithoutTheLastEntryIsDamaged` with restarts | `lossOfTheLastWriteIsReportedUntilTheRejoin`, and a parameter of `abandonedHistoryWithMoreBytesAndALaterTermAndRejoinIsARollback` |
+| `deletesOnlyOldMarksOfAbsentDirectories`, `oldTruncatedMarkExposesARollbackAfterTheCleanup` | Not replaced. A watermark names no directory any more, so the cleanup keeps the newest 1,024. That is the last of the costs above: it takes 1,024 other logs' replicas under one user while this one is stopped, and then equals a reboot |

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * rollback of the data volume does not change them.
  *
  * <p>Only a voter writes the file, before each acknowledgement. A learner has promised nothing, so
- * a start on an empty, copied or old directory leaves the evidence intact. The file has two slots,
- * which are written in turn, so a torn write leaves the last acknowledged state.
+ * a start on an empty, copied or old directory leaves the evidence intact. Each write fills one of
+ * the file's two slots, and after the fsync the other one. So the acknowledged state survives a
+ * torn write and the corruption of either slot, which a reader cannot distinguish.
  */
 final class ExternalWatermark implements Closeable {
   static final String NAME_PREFIX = "watermark-";
@@ -131,8 +132,11 @@ final class ExternalWatermark implements Closeable {
       }
       if (file != null) {
         sequence++;
-        file.write(encodeSlot(log, storedMetadata), sequence % 2 * SLOT_BYTES);
+        ByteBuffer slot = encodeSlot(log, storedMetadata);
+        file.write(slot.duplicate(), sequence % 2 * SLOT_BYTES);
         file.sync();
+        // The next write begins with this slot, so one slot is durable at all times.
+        file.write(slot, (sequence + 1) % 2 * SLOT_BYTES);
       }
     } catch (IOException e) {
       throw new UnusableException(directory.getPath(fileName), e);

@@ -39,8 +39,11 @@ class ExternalWatermarkTest {
   enum IntermediateDirectory {
     INTACT,
     DELETED_LOG,
+    EMPTIED_LOG,
     DELETED_IDENTITY,
+    SNAPSHOT_WITHOUT_METADATA,
     OLDER_SNAPSHOT,
+    OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY,
     FILE_COPY,
     WIPE
   }
@@ -48,6 +51,7 @@ class ExternalWatermarkTest {
   private final MemoryFileSystem volume = new MemoryFileSystem(1);
   private final MemoryFileSystem runtimeDirectory = new MemoryFileSystem(2);
   private final Storage storage = openStorage(volume, runtimeDirectory);
+  private final MemoryFileSystem initialSnapshot = volume.copy();
   private final MemoryFileSystem olderSnapshot;
   private final MemoryFileSystem newerSnapshot;
 
@@ -117,8 +121,13 @@ class ExternalWatermarkTest {
     assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK);
   }
 
-  @Test
-  void abandonedHistoryWithMoreBytesAndALaterTermAndRejoinIsARollback() throws IOException {
+  @ParameterizedTest(name = "the intact volume restarts first: {0}")
+  @ValueSource(booleans = {false, true})
+  void abandonedHistoryWithMoreBytesAndALaterTermAndRejoinIsARollback(boolean restarts)
+      throws IOException {
+    if (restarts) {
+      openStorage(volume.copy(), runtimeDirectory).close();
+    }
     Storage abandoned = openStorage(newerSnapshot, new MemoryFileSystem(3));
     for (int term = 2; term < 100; term++) {
       writeLog(abandoned, createVoter(term, 9), List.of());
@@ -254,12 +263,15 @@ class ExternalWatermarkTest {
   }
 
   @Test
-  void unreadableWatermarkRefusesTheStart() {
+  void unreadableWatermarkRefusesTheStartAndStaysEvidence() throws IOException {
     runtimeDirectory.setUnreadableFiles(_ -> true);
 
     assertThatIOException()
         .isThrownBy(() -> openStorage(newerSnapshot, runtimeDirectory))
         .withMessageStartingWith("cannot keep the rollback watermark");
+
+    runtimeDirectory.setUnreadableFiles(_ -> false);
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 12");
   }
 
   @Test
@@ -280,6 +292,78 @@ class ExternalWatermarkTest {
 
     assertThat(recoverState(rejoined).watermarkValid()).isTrue();
     assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK);
+  }
+
+  /** LOSS-220: the older slot passed for the acknowledged state, as after a torn write. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rollbackOfTheLastWriteIsDetectedAlthoughOneSlotIsCorrupt(int slotIndex) throws IOException {
+    for (int index = 13; index < 15; index++) {
+      MemoryFileSystem beforeWrite = volume.copy();
+      writeLog(storage, null, createEntries(index, index));
+
+      runtimeDirectory.flipBit(getWatermarkName(), slotIndex * SLOT_BYTES + 17, 0);
+
+      assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK + " " + index);
+      assertThat(recoverState(volume).watermarkValid()).isTrue();
+    }
+  }
+
+  /** The slot begins with its earlier content, and ends with that of the last write. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void tornSlotExposesARollbackAndIsNoEvidenceOtherwise(int slotIndex) throws IOException {
+    try (FileSystem.File file = runtimeDirectory.openFile(getWatermarkName())) {
+      int slotOffset = slotIndex * SLOT_BYTES;
+      ByteBuffer earlierSlot = ByteBuffer.allocate((int) file.getSize() - SLOT_BYTES);
+      file.read(earlierSlot, slotOffset);
+      MemoryFileSystem beforeWrite = volume.copy();
+      writeLog(storage, createVoter(2, 1), createEntries(13, 13));
+
+      for (int length = 1; length < earlierSlot.capacity(); length++) {
+        file.write(earlierSlot.slice(0, length), slotOffset);
+
+        assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK + " 13");
+        assertThat(recoverState(volume).watermarkValid()).isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "corrupt slots, as bits: {0}")
+  @ValueSource(ints = {0b01, 0b10, 0b11})
+  void corruptWatermarkStaysEvidenceWhereverAStartCrashes(int corruptSlots) throws IOException {
+    for (int slotIndex = 0; slotIndex < 2; slotIndex++) {
+      if ((corruptSlots >> slotIndex & 1) == 1) {
+        runtimeDirectory.flipBit(getWatermarkName(), slotIndex * SLOT_BYTES + 17, 0);
+      }
+    }
+    boolean crashed = true;
+    for (int operationCount = 0; crashed; operationCount++) {
+      MemoryFileSystem directory = olderSnapshot.copy();
+      directory.scheduleCrash(operationCount);
+      try {
+        openStorage(directory, runtimeDirectory).close();
+        crashed = false;
+      } catch (MemoryFileSystem.CrashException _) {
+        // The next iteration crashes one operation later.
+      }
+      directory.killProcess();
+      assertThat(recoverState(directory).damage()).contains("the log ends here");
+
+      writeLog(openStorage(directory, runtimeDirectory), createLearner(5), List.of());
+      assertThat(recoverState(newerSnapshot).damage()).contains("the log ends here");
+    }
+  }
+
+  @Test
+  void lossOfTheLastWriteIsReportedUntilTheRejoin() throws IOException {
+    Storage restarted = openStorage(newerSnapshot, runtimeDirectory);
+    assertThat(restarted.getRecoveredState().damage()).contains(ROLLBACK + " 12");
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 12");
+
+    writeLog(restarted, createVoter(1, 13), createEntries(11, 13));
+
+    assertThat(recoverState(newerSnapshot).damage()).isNull();
   }
 
   @Test
@@ -331,8 +415,9 @@ class ExternalWatermarkTest {
   private MemoryFileSystem createDirectory(IntermediateDirectory kind) throws IOException {
     MemoryFileSystem directory =
         switch (kind) {
-          case INTACT, DELETED_LOG, DELETED_IDENTITY -> volume.copy();
-          case OLDER_SNAPSHOT -> olderSnapshot.copy();
+          case INTACT, DELETED_LOG, EMPTIED_LOG, DELETED_IDENTITY -> volume.copy();
+          case SNAPSHOT_WITHOUT_METADATA -> initialSnapshot.copy();
+          case OLDER_SNAPSHOT, OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY -> olderSnapshot.copy();
           case FILE_COPY -> volume.copyFiles();
           case WIPE -> new MemoryFileSystem(3);
         };
@@ -340,7 +425,13 @@ class ExternalWatermarkTest {
       if ((kind == IntermediateDirectory.DELETED_LOG && name.startsWith("log-"))
           || (kind == IntermediateDirectory.DELETED_IDENTITY && name.equals("identity"))) {
         directory.deleteFile(name);
+      } else if (kind == IntermediateDirectory.EMPTIED_LOG && name.startsWith("log-")) {
+        directory.deleteFile(name);
+        directory.createFile(name).close();
       }
+    }
+    if (kind == IntermediateDirectory.OLDER_SNAPSHOT_WITH_CORRUPT_IDENTITY) {
+      directory.flipBit("identity", 17, 0);
     }
     return directory;
   }

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.RestoreSystemProperties;
 
 /** The inspection of a real directory, and of a copy that lacks its last write. */
@@ -32,14 +34,9 @@ class OfflineWatermarkTest {
   void writeDirectories() throws IOException {
     runtimeParent = selectRuntimeParent("runtime");
     current = root.resolve("current");
-    older = Files.createDirectory(root.resolve("older"));
     try (Storage storage = startReplica(current)) {
       writeLog(storage, createVoter(1, 1), createEntries(1, 2));
-      for (Path file : listFiles(current)) {
-        if (!file.endsWith("lock")) {
-          Files.copy(file, older.resolve(file.getFileName()));
-        }
-      }
+      older = copyDirectory(current, "older");
       writeLog(storage, null, createEntries(3, 4));
     }
   }
@@ -76,6 +73,21 @@ class OfflineWatermarkTest {
     assertRollback(older);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sunlog-!first", "sunlog-~last"})
+  void inspectionFindsARollbackBesideAnOlderWatermark(String name) throws IOException {
+    Path watermark = listFiles(listFiles(runtimeParent).getFirst()).getFirst();
+    Path otherDirectory = Files.createDirectory(runtimeParent.resolve(name));
+    Files.copy(watermark, otherDirectory.resolve(watermark.getFileName()));
+    Path snapshot = copyDirectory(current, "snapshot");
+    try (Storage storage = startReplica(current)) {
+      writeLog(storage, createVoter(1, 1), createEntries(5, 6));
+    }
+
+    assertRollback(snapshot);
+    assertThat(findDamage(current)).isEmpty();
+  }
+
   @Test
   void runningReplicaRestoresADeletedRuntimeDirectory() throws IOException {
     try (Storage storage = startReplica(current)) {
@@ -88,6 +100,16 @@ class OfflineWatermarkTest {
     }
 
     assertRollback(older);
+  }
+
+  private Path copyDirectory(Path source, String name) throws IOException {
+    Path copy = Files.createDirectory(root.resolve(name));
+    for (Path file : listFiles(source)) {
+      if (!file.endsWith("lock")) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return copy;
   }
 
   private Path selectRuntimeParent(String name) throws IOException {
