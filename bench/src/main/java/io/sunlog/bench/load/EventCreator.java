@@ -3,7 +3,6 @@ package io.sunlog.bench.load;
 import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.Request;
-import io.sunlog.api.v1.Section;
 import io.sunlog.api.v1.SetAccessCodesRequest;
 import io.sunlog.api.v1.SetChannelRequest;
 import io.sunlog.bench.workload.Workload;
@@ -28,13 +27,7 @@ final class EventCreator {
 
   void createEvents(List<EventSet> sets) throws IOException, InterruptedException {
     for (EventSet set : sets) {
-      CreateEventRequest.Builder event = CreateEventRequest.newBuilder();
-      for (int first = 0; first < set.seatCount(); first += Workload.SECTION_SEAT_COUNT) {
-        event.addSections(
-            Section.newBuilder()
-                .setName(RequestFactory.getSectionName(first))
-                .setSeats(Math.min(Workload.SECTION_SEAT_COUNT, set.seatCount() - first)));
-      }
+      CreateEventRequest.Builder event = set.layout().defineEvent(set.seatCount());
       for (String eventId : set.eventIds()) {
         submitWrite(Request.newBuilder().setCreateEvent(event.setEventId(eventId)).build());
       }

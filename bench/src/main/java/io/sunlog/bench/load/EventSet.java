@@ -1,5 +1,6 @@
 package io.sunlog.bench.load;
 
+import io.sunlog.bench.workload.EventLayout;
 import io.sunlog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,19 +14,27 @@ import org.jspecify.annotations.Nullable;
  * @param saleName the event group's name, or null for a catalog
  */
 record EventSet(
-    int index, @Nullable String saleName, String region, List<String> eventIds, int seatCount) {
+    int index,
+    @Nullable String saleName,
+    String region,
+    List<String> eventIds,
+    int seatCount,
+    EventLayout layout) {
 
   /** Returns the sales and then the catalogs of {@code workload}, with prefixed event ids. */
   static List<EventSet> createAll(Workload workload, String idPrefix) {
     List<EventSet> sets = new ArrayList<>();
     for (Workload.EventGroup group : workload.eventGroups()) {
       List<String> ids = createIds(idPrefix + group.name(), group.eventCount());
-      sets.add(new EventSet(sets.size(), group.name(), group.region(), ids, group.seatCount()));
+      sets.add(
+          new EventSet(
+              sets.size(), group.name(), group.region(), ids, group.seatCount(), group.layout()));
     }
     Workload.Catalog catalog = workload.catalog();
     for (String region : workload.getRegions()) {
       List<String> ids = createIds(idPrefix + "catalog." + region, catalog.eventsPerRegion());
-      sets.add(new EventSet(sets.size(), null, region, ids, catalog.seatCount()));
+      sets.add(
+          new EventSet(sets.size(), null, region, ids, catalog.seatCount(), EventLayout.UNIFORM));
     }
     return List.copyOf(sets);
   }

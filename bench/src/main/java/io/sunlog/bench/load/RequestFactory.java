@@ -52,10 +52,6 @@ final class RequestFactory {
     this.orders = sets.stream().map(_ -> new ReservationPool(POOL_CAPACITY)).toList();
   }
 
-  static String getSectionName(int seat) {
-    return "s" + seat / Workload.SECTION_SEAT_COUNT;
-  }
-
   /**
    * Builds a request for {@code set} in the reusable {@code request}. A write that finds nothing to
    * act on becomes a hold.
@@ -120,7 +116,7 @@ final class RequestFactory {
                   .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
       default ->
           request.setCreateHold(
-              createHold(firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));
+              createHold(set, firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));
     }
     return request.build();
   }
@@ -190,7 +186,7 @@ final class RequestFactory {
       basket
           .addWritesBuilder()
           .setCreateHold(
-              createHold(firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));
+              createHold(source, firstSeat, blockSize, random).setEventId(eventId).setBuyer(buyer));
     }
     return basket;
   }
@@ -221,12 +217,12 @@ final class RequestFactory {
   }
 
   private CreateHoldRequest.Builder createHold(
-      int firstSeat, int blockSize, SplittableRandom random) {
+      EventSet set, int firstSeat, int blockSize, SplittableRandom random) {
     CreateHoldRequest.Builder hold =
         CreateHoldRequest.newBuilder().setTtlS(settings.holdTtlSeconds());
     int count = 1 + random.nextInt(Math.min(settings.maxSeatsPerOrder(), blockSize));
     if (random.nextDouble() < settings.bestAvailableShare()) {
-      return hold.setCount(count).setSection(getSectionName(firstSeat));
+      return set.layout().selectBestSeats(hold, count, firstSeat);
     }
     int start = firstSeat + random.nextInt(blockSize - count + 1);
     for (int seat = start; seat < start + count; seat++) {

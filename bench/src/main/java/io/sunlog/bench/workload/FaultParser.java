@@ -76,7 +76,7 @@ final class FaultParser {
     return targets;
   }
 
-  private static <T extends Enum<T>> T parseConstant(YamlValue value, T[] constants) {
+  static <T extends Enum<T>> T parseConstant(YamlValue value, T[] constants) {
     List<String> names =
         Arrays.stream(constants).map(constant -> constant.name().toLowerCase(Locale.ROOT)).toList();
     int index = names.indexOf(value.asString());

@@ -53,7 +53,11 @@ public record RegionMapping(Map<String, String> renamedRegions) {
 
   private EventGroup mapGroup(EventGroup group) {
     return new EventGroup(
-        group.name(), mapRegion(group.region()), group.eventCount(), group.seatCount());
+        group.name(),
+        mapRegion(group.region()),
+        group.eventCount(),
+        group.seatCount(),
+        group.layout());
   }
 
   private Phase mapPhase(Phase phase) {

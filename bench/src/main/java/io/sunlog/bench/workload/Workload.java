@@ -22,7 +22,8 @@ public record Workload(
   public static final int BLOCK_SEAT_COUNT = 100;
 
   /** Events that go on sale together and are at home in {@code region}. */
-  public record EventGroup(String name, String region, int eventCount, int seatCount) {}
+  public record EventGroup(
+      String name, String region, int eventCount, int seatCount, EventLayout layout) {}
 
   /** The events of each region that belong to no sale. */
   public record Catalog(int eventsPerRegion, int seatCount) {}

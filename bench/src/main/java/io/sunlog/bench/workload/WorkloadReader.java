@@ -84,7 +84,7 @@ public final class WorkloadReader {
   private static List<EventGroup> parseEventGroups(List<YamlValue> values) {
     List<EventGroup> groups = new ArrayList<>();
     for (YamlValue value : values) {
-      value.allowKeys("name", "region", "count", "seats");
+      value.allowKeys("name", "region", "count", "seats", "layout");
       YamlValue nameValue = value.getValue("name");
       String name = checkName(nameValue.asString(), nameValue);
       if (groups.stream().anyMatch(group -> group.name().equals(name))) {
@@ -96,7 +96,11 @@ public final class WorkloadReader {
               name,
               region.asString(),
               value.getValue("count").asInt(1, MAX_EVENTS),
-              value.getValue("seats").asInt(1, MAX_SEATS)));
+              value.getValue("seats").asInt(1, MAX_SEATS),
+              value
+                  .findValue("layout")
+                  .map(layout -> FaultParser.parseConstant(layout, EventLayout.values()))
+                  .orElse(EventLayout.UNIFORM)));
     }
     return List.copyOf(groups);
   }
