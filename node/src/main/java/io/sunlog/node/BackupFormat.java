@@ -12,7 +12,28 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The constants and encodings of a backup file, which docs/internals/storage.md describes. */
+/**
+ * The constants and encodings of a backup file.
+ *
+ * <p>A backup has these parts. A string is a 2-byte length and modified UTF-8.
+ *
+ * <ol>
+ *   <li>{@link #MAGIC}, the format version (4 bytes) and the cluster id; the creation time in ms,
+ *       the log index and the log time (8 bytes each); the state machine's version (4 bytes).
+ *   <li>The count of the index ranges that restores and recoveries have skipped (1 byte), and each
+ *       one's first and last index (8 bytes each).
+ *   <li>The state machine's name.
+ *   <li>The state machine's snapshot. A restore stores it as a snapshot of term 0.
+ *   <li>The feed: the replica count (1 byte), each replica's id and region, the records, and {@link
+ *       #END_OF_FEED}. A record has one index: the disposition (1 byte), and the entry and the
+ *       result, each after a 4-byte length.
+ *   <li>The trailer: the feed's offset, and the index from which it has no gap (8 bytes each).
+ *   <li>The SHA-256 of all that.
+ * </ol>
+ *
+ * <p>Version 3 lacks the name, and version 2 the skipped ranges too. Version 1 also lacks the state
+ * machine's version, the feed and the trailer.
+ */
 public final class BackupFormat {
   static final int MAGIC = 0x534c424b;
   static final int VERSION = Versions.BACKUP_FORMAT;

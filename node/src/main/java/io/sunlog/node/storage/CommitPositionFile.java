@@ -10,6 +10,9 @@ import java.nio.file.NoSuchFileException;
  * Stores the last position that the replica knew as committed, because a recovery may move the
  * entries after it. A second record has the {@link IdleLogTime}. Both are overwritten without an
  * fsync. They only improve on the log and its metadata, so their loss or corruption is no damage.
+ *
+ * <p>The first record is a term and an index. The second is the log's last term and index, and a
+ * log time. Each number has 8 bytes, and the file has no header.
  */
 final class CommitPositionFile extends RecordFile {
   private static final String NAME = "commit-position";

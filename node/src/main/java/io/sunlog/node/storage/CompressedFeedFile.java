@@ -12,6 +12,19 @@ import org.jspecify.annotations.Nullable;
  * Reads a compressed feed segment as the bytes of the file that it has replaced, its content. A
  * corrupt block reads as zeros. The file has a header, a table, the blocks of records, the key
  * index's buckets, and second copies of the table and the header. It is confined to one thread.
+ *
+ * <p>Each of these parts is a record:
+ *
+ * <ul>
+ *   <li>The header has version 3. Its fields are the sizes of the content, the table, and all
+ *       blocks and buckets, and the numbers of blocks and of buckets (4 bytes each); then the
+ *       content's first 64 bytes, and the byte 0xFF.
+ *   <li>The table has a row for each block and bucket: its first index (8 bytes), and its offset
+ *       and size in the content and in the file after the table (4 bytes each). A dictionary of up
+ *       to 65,535 client ids and scopes (8 bytes each) follows.
+ *   <li>A block is about 32 KiB of whole feed records, as {@link FeedBlockCodec} encodes them.
+ *   <li>A bucket of the {@link FeedKeyIndex} is encoded like a block of one column.
+ * </ul>
  */
 final class CompressedFeedFile {
   static final int FORMAT_VERSION = 3;

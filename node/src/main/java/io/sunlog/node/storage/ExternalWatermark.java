@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * a start on an empty, copied or old directory leaves the evidence intact. Each write fills one of
  * the file's two slots, and after the fsync the other one. So the acknowledged state survives a
  * torn write and the corruption of either slot, which a reader cannot distinguish.
+ *
+ * <p>The file has no header, and its slots start at the offsets 0 and 8,192. Each is a record with
+ * a sequence number, the last entry's term and index (8 bytes each), and the metadata.
  */
 final class ExternalWatermark implements Closeable {
   static final String NAME_PREFIX = "watermark-";

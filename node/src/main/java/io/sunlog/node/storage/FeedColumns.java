@@ -4,9 +4,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Splits feed records into one column for each kind of field, which compresses better, and joins
- * them again. One walk over the fields serves both directions. The layout is that of
- * docs/internals/storage.md. Other input throws an unchecked exception or does not join to the same
- * bytes.
+ * them again. One walk over the fields serves both directions. The layout is that of {@link
+ * FeedSegment}. Other input throws an unchecked exception or does not join to the same bytes.
  */
 final class FeedColumns {
   static final int COLUMN_COUNT = 11;

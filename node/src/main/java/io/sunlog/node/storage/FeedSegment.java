@@ -14,7 +14,16 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
-/** One file of the change feed: its format, its readable size and its sparse index. */
+/**
+ * One file of the change feed: its format, its readable size and its sparse index.
+ *
+ * <p>Records follow the {@link Header}. Each holds one entry, or a part of one whose results reach
+ * 8 MiB. Its body is the number of indexes plus {@link #COUNT_FLAG} (2 bytes), the entry's length
+ * (4 bytes), the entry, and each index's result. An LEB128 number precedes a result: 8 times its
+ * length, plus the disposition (executed, duplicate, sequence reused, session expired or protocol,
+ * from 0). A body of version 1 is the disposition (1 byte), the entry's length, the entry and the
+ * result. One segment may have both forms.
+ */
 final class FeedSegment {
   static final long UNKNOWN_LOG_TIME = -1;
 

@@ -8,20 +8,41 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Names the files of one kind, and encodes the header record with which each of them starts. */
+/**
+ * Names the files of one kind, and encodes the header record with which each of them starts.
+ *
+ * <p>The header's body is a 4-byte magic number, a 4-byte format version, and the kind's fields. A
+ * number has 8 bytes, big-endian, unless a size is given. Text is UTF-8.
+ */
 enum FileKind {
+  /** The cluster id, the replica id and, if configured, the log id, separated by zero bytes. */
   IDENTITY("identity", 0x534c4944, 0, Versions.DATA_DIRECTORY_FORMAT),
+  /** A description. */
   DAMAGE("damage", 0x534c444d, 0, 2),
+  /** No fields. */
   LOST_ENTRIES("lost-entries", 0x534c4c45, 0, 3),
+  /** Its inode and birth time in ns; the last segment's number, end offset, inode, birth time. */
   FILE_IDS("file-ids", 0x534c4649, 6, 2),
+  /** The first and the last index of each range. */
   ABSENT_INDEXES("absent-indexes", 0x534c4149, 0, 2),
+  /** The first feed index that version 3 had not deleted. A start reads and deletes the file. */
   RETAINED_INDEX("retained-index", 0x534c5249, 1, 3),
+  /** The id, the term, the number of ancestors (1 byte) and their ids. */
   EPOCH("epoch", 0x534c4550, 2, 4),
+  /** The name. */
   STATE_MACHINE("state-machine", 0x534c534d, 0, 3),
+  /** The number of entries. One record for each entry follows the header. */
   DISCARDED("discarded-", 0x534c4445, 1, 3),
+  /** The number, the preallocated size and the identity's CRC32C. See {@link LogFormat}. */
   LOG("log-", 0x534c4c47, 3, 2),
+  /** The term and the index. See {@link SnapshotManifest}. */
   SNAPSHOT("snapshot-", 0x534c534e, 2, 2),
+  /** The term and the index of its snapshot, and the salt. See {@link SnapshotDataFile}. */
   SNAPSHOT_DATA("snapshot-data-", 0x534c5344, 3, 2),
+  /**
+   * The first index, the creation time in ms, and the previous segment's first index and size. A
+   * fetched segment adds its last index and the size of its records. See {@link FeedSegment}.
+   */
   FEED("feed-", 0x534c4644, 4, 2);
 
   /** The highest version that is read. Each kind is written in the lowest that describes it. */

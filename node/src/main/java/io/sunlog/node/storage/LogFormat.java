@@ -10,6 +10,11 @@ import java.nio.ByteBuffer;
  * <p>A frame holds the records of one fsync. A trailer is a frame header without records, which the
  * next frame overwrites. Any header is written only when all bytes before it are durable, so a
  * valid header after an invalid frame proves that the frame is damaged rather than torn.
+ *
+ * <p>A frame's header has four fields of 4 bytes: {@link #FRAME_MAGIC}, the length of the records,
+ * their CRC32C, and a CRC32C of the segment's number, the frame's offset and those two fields. A
+ * record's body is a type byte and its data. A position is a term and an index of 8 bytes each. The
+ * metadata follows each segment's {@link #CHECKPOINT}.
  */
 final class LogFormat {
   /** The file header's fields are the segment's number, preallocated size and owner. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable file of snapshot content, in checksummed blocks, so that any range can be verified.
  *
+ * <p>Blocks follow the header. Each is 1,024 bytes of content, or fewer at the end, and their
+ * CRC32C, masked with a hash of the salt and the block's number.
+ *
  * @param position the snapshot that wrote the file
  * @param salt enters each block's checksum, so that a block of another file is corrupt in this one
  */

@@ -18,7 +18,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The file {@code snapshot-I}: the ranges of data files that, in order, form its content. */
+/**
+ * The file {@code snapshot-I}: the ranges of data files that, in order, form its content.
+ *
+ * <p>One record follows the header. It lists the data files (number, term, index, salt, content
+ * size) and then the ranges (file number, offset, length), each list after its length. The salt has
+ * 8 bytes, and the other numbers are unsigned LEB128.
+ */
 final class SnapshotManifest {
   private static final int RECORD_OFFSET = FileKind.HEADER_BYTES + 2 * Long.BYTES;
 

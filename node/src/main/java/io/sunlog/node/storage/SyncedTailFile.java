@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
  * Stores the end of the log after each fsync, so that the loss of the last frames is damage also
  * after a kill and a reboot. The one record is overwritten without an fsync. It never names an
  * unsynced frame, and its loss or corruption is no damage.
+ *
+ * <p>The record is a segment's number and an offset. The file has no header.
  */
 final class SyncedTailFile extends RecordFile {
   private static final String NAME = "synced-tail";

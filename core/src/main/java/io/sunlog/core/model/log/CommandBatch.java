@@ -13,7 +13,20 @@ import java.util.function.Predicate;
  * Immutable commands in the encoding that their gateway gave them. The same bytes go to the leader,
  * the followers and the disks. Only a {@link CommandCursor} reads beyond the header.
  *
- * <p>docs/internals/storage.md describes the layout.
+ * <p>Numbers are unsigned LEB128 unless a size is given. A batch has these parts:
+ *
+ * <ol>
+ *   <li>The flags {@link #SCHEDULED}, {@link #PARTIAL} and {@link #HAS_ORIGIN}.
+ *   <li>The origin, if any: the gateway, its boot id (8 bytes) and the batch's number.
+ *   <li>The number of commands, the number of distinct scopes, and each scope (8 bytes).
+ *   <li>For each command: its position, if the batch is partial; its scope's slot, except for the
+ *       first; twice its length, plus 1 if its client differs from the previous command's; its
+ *       session, unless it is scheduled; and its bytes.
+ * </ol>
+ *
+ * <p>The session of a different client starts with the issue index XOR the previous one, and the
+ * random bits (8 bytes). The sequence follows, for the same client XOR the previous one, and then
+ * the first unanswered sequence XOR the sequence.
  */
 public final class CommandBatch {
   public static final int MAX_COMMAND_COUNT = 1024;

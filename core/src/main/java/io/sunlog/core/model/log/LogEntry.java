@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * only in data directory version 1, and as a result of {@link #expandCommands}.
  *
  * <p>The layout is big-endian: first index, term and log time in 8 bytes each, an optional wall
- * time, an optional intent, a kind byte, and the payload. A wall time is a marker byte and 8 bytes.
- * An intent is a marker byte, its grant's index and its number. The versions of the wire and disk
- * formats cover it.
+ * time, an optional intent, a kind byte, and the payload. A wall time is the byte 0xFE and 8 bytes.
+ * An intent is the byte 0xFF, its grant's index and its number (8 bytes each). The versions of the
+ * wire and disk formats cover it.
  */
 public final class LogEntry {
   public static final int MAX_ENCODED_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES + 1024;
