@@ -1,6 +1,7 @@
 package io.sunlog.bench.load;
 
 import io.sunlog.api.v1.CreateEventRequest;
+import io.sunlog.api.v1.CreateGroupRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SetAccessCodesRequest;
@@ -28,6 +29,9 @@ final class EventCreator {
   void createEvents(List<EventSet> sets) throws IOException, InterruptedException {
     for (EventSet set : sets) {
       CreateEventRequest.Builder event = set.layout().defineEvent(set.seatCount());
+      if (set.maxSeatsPerBuyer() > 0) {
+        event.setGroup(createGroup(set));
+      }
       for (String eventId : set.eventIds()) {
         submitWrite(Request.newBuilder().setCreateEvent(event.setEventId(eventId)).build());
       }
@@ -84,6 +88,17 @@ final class EventCreator {
       }
     }
     requests.awaitAll();
+  }
+
+  /** Returns the id of the new group, which is that of the set's first event. */
+  private String createGroup(EventSet set) throws IOException, InterruptedException {
+    var group =
+        CreateGroupRequest.newBuilder()
+            .setGroupId(set.eventIds().getFirst())
+            .setMaxSeatsPerBuyer(set.maxSeatsPerBuyer());
+    submitWrite(Request.newBuilder().setCreateGroup(group).build());
+    requests.awaitAll();
+    return group.getGroupId();
   }
 
   private void submitWrite(Request write) throws IOException, InterruptedException {

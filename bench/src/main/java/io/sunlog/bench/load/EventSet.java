@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the position among the workload's event sets
  * @param saleName the event group's name, or null for a catalog
+ * @param maxSeatsPerBuyer the limit across all of the events, or 0 for none
  */
 record EventSet(
     int index,
@@ -19,7 +20,8 @@ record EventSet(
     String region,
     List<String> eventIds,
     int seatCount,
-    EventLayout layout) {
+    EventLayout layout,
+    int maxSeatsPerBuyer) {
 
   /** Returns the sales and then the catalogs of {@code workload}, with prefixed event ids. */
   static List<EventSet> createAll(Workload workload, String idPrefix) {
@@ -28,13 +30,20 @@ record EventSet(
       List<String> ids = createIds(idPrefix + group.name(), group.eventCount());
       sets.add(
           new EventSet(
-              sets.size(), group.name(), group.region(), ids, group.seatCount(), group.layout()));
+              sets.size(),
+              group.name(),
+              group.region(),
+              ids,
+              group.seatCount(),
+              group.layout(),
+              group.maxSeatsPerBuyer()));
     }
     Workload.Catalog catalog = workload.catalog();
     for (String region : workload.getRegions()) {
       List<String> ids = createIds(idPrefix + "catalog." + region, catalog.eventsPerRegion());
       sets.add(
-          new EventSet(sets.size(), null, region, ids, catalog.seatCount(), EventLayout.UNIFORM));
+          new EventSet(
+              sets.size(), null, region, ids, catalog.seatCount(), EventLayout.UNIFORM, 0));
     }
     return List.copyOf(sets);
   }

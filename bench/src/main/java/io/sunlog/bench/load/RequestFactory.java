@@ -8,6 +8,7 @@ import io.sunlog.api.v1.ExecuteTransactionRequest;
 import io.sunlog.api.v1.GetEventRequest;
 import io.sunlog.api.v1.GetSeatRangeRequest;
 import io.sunlog.api.v1.GetSeatRequest;
+import io.sunlog.api.v1.ListBuyerOrdersRequest;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.RefundOrderRequest;
 import io.sunlog.api.v1.ReleaseHoldRequest;
@@ -94,6 +95,11 @@ final class RequestFactory {
                   .setEventId(eventId)
                   .setFrom(firstSeat)
                   .setCount(blockSize)
+                  .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
+      case BUYER_ORDERS ->
+          request.setListBuyerOrders(
+              ListBuyerOrdersRequest.newBuilder()
+                  .setBuyer(buyer)
                   .setMaxStalenessMs(sampler.getMaxStalenessMillis()));
       case CODE_HOLD ->
           request.setCreateHold(

@@ -116,8 +116,9 @@ final class ShardGenerator {
     OperationSampler sampler = task.sampler;
     long scheduledNanos = task.scheduledNanos;
     int drawnIndex = requestRandom.nextInt(shard.sessions().size());
-    // A read uses nothing of its session, so it takes one that is in the processor's cache.
-    int sessionIndex = type.isRead() ? 0 : drawnIndex;
+    // A read of seats uses nothing of its session, so it takes one that is in the processor's
+    // cache.
+    int sessionIndex = type.isRead() && type != OperationType.BUYER_ORDERS ? 0 : drawnIndex;
     String buyer = shard.buyers().get(sessionIndex);
     Request request =
         region

@@ -5,6 +5,8 @@ public enum OperationType {
   SEAT,
   RANGE,
   SUMMARY,
+  /** The first page of a buyer's orders in all events. */
+  BUYER_ORDERS,
   HOLD,
   PURCHASE,
   RELEASE,
@@ -25,6 +27,6 @@ public enum OperationType {
   }
 
   public boolean isRead() {
-    return this == SEAT || this == RANGE || this == SUMMARY;
+    return this == SEAT || this == RANGE || this == SUMMARY || this == BUYER_ORDERS;
   }
 }

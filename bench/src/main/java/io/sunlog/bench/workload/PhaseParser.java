@@ -102,7 +102,8 @@ final class PhaseParser {
         otherShare,
         getNumberOrZero("foreign_share", 1),
         getNumberOrZero("zipf", 10),
-        parseTypeShares(getValue(phase, "reads").allowKeys("seat", "range", "summary")),
+        parseTypeShares(
+            getValue(phase, "reads").allowKeys("seat", "range", "summary", "buyer_orders")),
         parseTypeShares(
             getValue(phase, "writes")
                 .allowKeys(

@@ -57,7 +57,8 @@ public record RegionMapping(Map<String, String> renamedRegions) {
         mapRegion(group.region()),
         group.eventCount(),
         group.seatCount(),
-        group.layout());
+        group.layout(),
+        group.maxSeatsPerBuyer());
   }
 
   private Phase mapPhase(Phase phase) {

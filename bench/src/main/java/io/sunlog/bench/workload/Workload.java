@@ -21,9 +21,18 @@ public record Workload(
   /** The number of seats in a block, the unit of skew and of range reads. */
   public static final int BLOCK_SEAT_COUNT = 100;
 
-  /** Events that go on sale together and are at home in {@code region}. */
+  /**
+   * Events that go on sale together and are at home in {@code region}.
+   *
+   * @param maxSeatsPerBuyer the limit across all of the events, or 0 for none
+   */
   public record EventGroup(
-      String name, String region, int eventCount, int seatCount, EventLayout layout) {}
+      String name,
+      String region,
+      int eventCount,
+      int seatCount,
+      EventLayout layout,
+      int maxSeatsPerBuyer) {}
 
   /** The events of each region that belong to no sale. */
   public record Catalog(int eventsPerRegion, int seatCount) {}

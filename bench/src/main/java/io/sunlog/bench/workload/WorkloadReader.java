@@ -21,6 +21,7 @@ public final class WorkloadReader {
   private static final int MAX_CLIENTS = 1_000_000;
   private static final int MAX_EVENTS = 100_000;
   private static final int MAX_SEATS = 4096 * Workload.SECTION_SEAT_COUNT;
+  private static final int MAX_SEATS_PER_BUYER = 1000;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
   private WorkloadReader() {}
@@ -84,7 +85,7 @@ public final class WorkloadReader {
   private static List<EventGroup> parseEventGroups(List<YamlValue> values) {
     List<EventGroup> groups = new ArrayList<>();
     for (YamlValue value : values) {
-      value.allowKeys("name", "region", "count", "seats", "layout");
+      value.allowKeys("name", "region", "count", "seats", "layout", "max_seats_per_buyer");
       YamlValue nameValue = value.getValue("name");
       String name = checkName(nameValue.asString(), nameValue);
       if (groups.stream().anyMatch(group -> group.name().equals(name))) {
@@ -100,7 +101,11 @@ public final class WorkloadReader {
               value
                   .findValue("layout")
                   .map(layout -> FaultParser.parseConstant(layout, EventLayout.values()))
-                  .orElse(EventLayout.UNIFORM)));
+                  .orElse(EventLayout.UNIFORM),
+              value
+                  .findValue("max_seats_per_buyer")
+                  .map(limit -> limit.asInt(1, MAX_SEATS_PER_BUYER))
+                  .orElse(0)));
     }
     return List.copyOf(groups);
   }

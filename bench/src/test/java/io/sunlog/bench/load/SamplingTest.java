@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.sunlog.api.v1.Request;
 import io.sunlog.bench.load.ReservationPool.Reservation;
 import io.sunlog.bench.workload.OperationType;
 import io.sunlog.bench.workload.Schedule;
@@ -61,6 +62,29 @@ class SamplingTest {
       }
       assertThat(countInBursts).isCloseTo(expected.getValue(), withinPercentage(3));
     }
+  }
+
+  @Test
+  void tourLimitsOnlyItsSaleAndListsTheOrdersOfTheGivenBuyer() throws IOException {
+    Workload workload = readSample("tour");
+    List<EventSet> sets = EventSet.createAll(workload, "");
+    OperationSampler sampler = new OperationSampler(workload.phases().getFirst(), "tokyo", sets);
+
+    Request request =
+        new RequestFactory(workload.orders(), sets)
+            .createRequest(
+                Request.newBuilder(),
+                OperationType.BUYER_ORDERS,
+                sets.getFirst(),
+                sampler,
+                "ana",
+                0,
+                random);
+
+    assertThat(sets).map(EventSet::maxSeatsPerBuyer).containsExactly(8, 0, 0, 0, 0, 0);
+    assertThat(request.getListBuyerOrders().getBuyer()).isEqualTo("ana");
+    assertThat(measureShares(() -> sampler.drawType(1, random)).get(OperationType.BUYER_ORDERS))
+        .isCloseTo(0.001, within(0.0003));
   }
 
   @Test
