@@ -40,7 +40,7 @@
   </dependencies>
 
   <profiles>
-    <!-- Runs Jazzer on the parsers; see docs/internals/fuzzing.md. -->
+    <!-- Runs Jazzer on the parsers; see docs/internals/testing.md#fuzzing. -->
     <profile>
       <id>fuzz</id>
       <properties>

@@ -14,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs Jazzer on each target in a process of its own. docs/internals/fuzzing.md gives the command.
+ * Runs Jazzer on each target in a process of its own. docs/internals/testing.md#fuzzing gives the
+ * command.
  */
 public final class FuzzRunner {
   static final List<String> TARGET_NAMES =
