@@ -56,7 +56,8 @@ public final class ClientOptions {
 
   /**
    * Sets the maximum number of connections to one replica, which are opened on demand. The default
-   * is 1 for gRPC, and 1,024 for HTTP, where a connection carries one request at a time.
+   * is 1 for gRPC, and 1,024 for HTTP, where a connection carries one request at a time. Probes may
+   * use one more. If a further socket cannot be opened, requests wait for the open ones.
    */
   public ClientOptions setConnectionsPerReplica(int connectionsPerReplica) {
     this.connectionsPerReplica = requirePositive("connectionsPerReplica", connectionsPerReplica);
