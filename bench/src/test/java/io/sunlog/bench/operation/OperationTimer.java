@@ -21,6 +21,7 @@ import io.sunlog.api.v1.SetChannelRequest;
 import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.api.v1.UnblockSeatsRequest;
 import io.sunlog.bench.operation.SampleEvent.Occupancy;
+import io.sunlog.bench.workload.EventLayout;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
 import java.util.LinkedHashMap;
@@ -72,7 +73,7 @@ final class OperationTimer {
             .setEventId(eventId)
             .setBuyer(BUYER)
             .setCount(1)
-            .setCategory(SampleEvent.getTier(seat))
+            .setCategory(EventLayout.getTier(seat))
             .build();
     String orderId =
         timeSuccess("`CreateOrder`, best 1 in a tier", () -> inventory.createOrder(best))
@@ -181,7 +182,7 @@ final class OperationTimer {
   }
 
   private void runBestAvailable() {
-    String section = SampleEvent.getSectionName(random.nextInt(event.seatCount()));
+    String section = EventLayout.getSectionName(random.nextInt(event.seatCount()));
     var single = createHoldRequest().setCount(1).setSection(section).build();
     releaseHold(
         timeSuccess("`CreateHold`, best 1 in a section", () -> inventory.createHold(single)));
