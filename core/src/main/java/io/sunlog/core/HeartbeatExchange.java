@@ -13,18 +13,26 @@ import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerWatermarks;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RevertDetector;
+import io.sunlog.core.state.ElectionHistory;
+import io.sunlog.core.state.FailureDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.state.peer.ReportedLogTimes;
 import io.sunlog.core.transfer.SnapshotOfferGate;
 import java.util.Objects;
 
-/** Sends this replica's heartbeats, answers those of its peers, and acts on the replies. */
+/** Sends this replica's heartbeats, answers those of its peers, and records what they report. */
 record HeartbeatExchange(
     ReplicaContext context,
     LocalState local,
+    ReplicatedLog log,
+    TermState terms,
+    PeerTable peers,
+    FailureDetector detector,
+    ElectionHistory elections,
     Recovery recovery,
     Applier applier,
     PeerWatermarks peerWatermarks,
@@ -38,7 +46,7 @@ record HeartbeatExchange(
     ReplicaContext.Stopwatch sinceHeartbeat) {
 
   void advanceTime() {
-    local.elections().advanceTime(leaderRole.isHandoffInProgress());
+    elections.advanceTime(leaderRole.isHandoffInProgress());
     if (sinceHeartbeat.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       sendHeartbeat();
     }
@@ -62,28 +70,24 @@ record HeartbeatExchange(
         || !revertDetector.admitHeartbeat(sender, heartbeat)) {
       return;
     }
-    TermState terms = local.terms();
-    boolean newStart = local.peers().getBootId(sender) != senderBootId;
+
+    boolean newStart = peers.getBootId(sender) != senderBootId;
     peerWatermarks.recordHeartbeat(sender, senderBootId, heartbeat);
     if (peerWatermarks.acceptsMessage(sender, heartbeat)) {
-      local.detector().recordHeartbeat(sender, senderBootId, heartbeat);
-      local.peers().recordHeartbeat(sender, senderBootId, heartbeat);
+      detector.recordHeartbeat(sender, senderBootId, heartbeat);
+      peers.recordHeartbeat(sender, senderBootId, heartbeat);
       recovery.recordHeartbeat(sender);
       if (recovery.getEpochGuard().sharesHistoryWith(sender)) {
         if (heartbeat.election().fastTerm()) {
           terms.observeFastTerm(heartbeat.term());
         }
         terms.observeTerm(heartbeat.term());
-        local.metadata().raiseWitnessedCommit(heartbeat.commitPosition());
-        local.elections().recordHeartbeat(sender, heartbeat);
+        recovery.getWitnesses().recordReportedCommit(heartbeat.commitPosition());
+        elections.recordHeartbeat(sender, heartbeat);
         synchronizeLogTime(sender, senderBootId, heartbeat);
       }
     }
 
-    if (newStart && sender == terms.getLeader()) {
-      // Leadership ends with the process, so this replica must not report that it serves.
-      terms.forgetLeader();
-    }
     if (newStart) {
       leaderRole.recordNewStart(sender);
       // The peer accepts the reply only after a heartbeat.
@@ -96,7 +100,7 @@ record HeartbeatExchange(
             senderBootId,
             heartbeat.sentNanos(),
             context.getNowNanos(),
-            local.log().getLogTimeMillis(),
+            log.getLogTimeMillis(),
             context.getLimits().heapBytes(),
             context.getLimits().volumeBytes(),
             reporter.versions().createOwnReport(),
@@ -113,13 +117,13 @@ record HeartbeatExchange(
   /** Only a leader has a bound for every replica, from the commit of its first entry on. */
   private long computeUnreachableLogTime(Message.Heartbeat heartbeat) {
     return leaderRole.isLeading()
-        ? local.peers().getLogTimes().computeUnreachableBound(heartbeat.roundTripMicros())
+        ? peers.getLogTimes().computeUnreachableBound(heartbeat.roundTripMicros())
         : 0;
   }
 
   void handleReply(int sender, long senderBootId, Message.HeartbeatReply reply) {
     if (reply.requesterBootId() == context.getBootId()) {
-      local.peers().recordReply(sender, reply);
+      peers.recordReply(sender, reply);
       ClockSample sample = new ClockSample(senderBootId, reply.replierNanos(), reply.sentNanos());
       context.getLogClock().recordReply(sender, sample, context.getNowNanos());
       context
@@ -129,11 +133,8 @@ record HeartbeatExchange(
         return;
       }
       reporter.versions().handleReport(sender, reply.versions());
-      ReplicatedLog log = local.log();
-      local
-          .peers()
-          .getLogTimes()
-          .observeLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
+
+      peers.observeOwnLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
       revertDetector.recordReply(sender, reply);
       validateOwnState(sender, reply);
       offerGate.recordTermEnd(sender, reply.disk().termEnd());
@@ -152,31 +153,26 @@ record HeartbeatExchange(
 
   private void synchronizeLogTime(int sender, long senderBootId, Message.Heartbeat heartbeat) {
     if (heartbeat.leaderLogTimeMillis() != 0
-        && heartbeat.term() == local.terms().getTerm()
+        && heartbeat.term() == terms.getTerm()
         && !leaderRole.isLeading()) {
-      local.log().recordLeaderLogTime(heartbeat.leaderLogTimeMillis());
+      log.recordLeaderLogTime(heartbeat.leaderLogTimeMillis());
     }
-    long peerMillis =
-        local
-            .peers()
-            .getLogTimes()
-            .getReported()
-            .recordHeartbeat(sender, senderBootId, heartbeat.lastPosition());
-    boolean fromLeader = sender == local.terms().getLeader();
+    long peerMillis = peers.recordLastPosition(sender, senderBootId, heartbeat.lastPosition());
+    boolean fromLeader = sender == terms.getLeader();
     if (peerMillis != ReportedLogTimes.UNKNOWN
-        && heartbeat.lastPosition().equals(local.log().getLastPosition())
-        && (fromLeader || !local.terms().hasRecentLeaderMessage())) {
-      local.log().adoptLogTime(peerMillis, fromLeader);
+        && heartbeat.lastPosition().equals(log.getLastPosition())
+        && (fromLeader || !terms.hasRecentLeaderMessage())) {
+      log.adoptLogTime(peerMillis, fromLeader);
     }
   }
 
   private void sendHeartbeat() {
     sinceHeartbeat.restart();
-    local.terms().setLeaseNanos(computeLeaseNanos());
+    terms.setLeaseNanos(computeLeaseNanos());
     Message.Heartbeat heartbeat = reporter.createHeartbeat();
     context.multicastMessage(context.getPeerSet(), heartbeat);
     recovery.getWitnesses().recordSentHeartbeat(heartbeat);
-    local.peers().getRequestRates().recordLoad(context.getSelf(), heartbeat.load());
+    peers.recordOwnLoad(heartbeat.load());
     leases.recordHeartbeat(leaderRole.renewGrants());
   }
 
@@ -185,7 +181,7 @@ record HeartbeatExchange(
    */
   private long computeLeaseNanos() {
     return applier.getPolicy().leasesEnabled()
-        ? LeaseDuration.computeNanos(context, local.peers(), leaderRole.isLeading())
+        ? LeaseDuration.computeNanos(context, peers, leaderRole.isLeading())
         : 0;
   }
 

@@ -60,12 +60,16 @@ import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.recovery.StateComparison;
 import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.MutableState;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.state.context.Effects;
 import io.sunlog.core.state.context.LatestReport;
 import io.sunlog.core.state.context.LoadMeter;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.context.ReplicaOptions;
+import io.sunlog.core.state.durable.ExecutionWriter;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.state.durable.TermState;
 import io.sunlog.core.transfer.CatchUp;
 import io.sunlog.core.transfer.Downloader;
@@ -98,6 +102,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
   private final ReplicaContext context;
   private final LocalState local;
+  private final MutableState mutable;
   private final TermState terms;
   private final Recovery recovery;
   private final PeerWatermarks peerWatermarks;
@@ -123,7 +128,7 @@ public final class Replica {
   private final Voter voter;
   private final RecoveryTakeover takeover;
   private final Candidate candidate;
-  private final LeaderSuspicion suspicion;
+
   private final FastElection fastElection;
   private final ReadCoordinator reads;
   private final Administrator administrator;
@@ -155,29 +160,48 @@ public final class Replica {
         snapshot == null
             ? loader.createEmptyState(options.membership())
             : loader.takeState(snapshot);
-    local = LocalState.recover(context, recovered, state.getPrefix());
+    mutable = MutableState.recover(context, recovered, state.getPrefix());
+    local = mutable.createViews();
     if (recovered.damage() != null) {
-      local.restoreSnapshotDigest(state.findLastEntryDigest());
+      mutable.restoreSnapshotDigest(state.findLastEntryDigest());
     }
-    local.dropUncomparedEntries(state.getIndex());
-    terms = local.terms();
+    mutable.dropUncomparedEntries(state.getIndex());
+    terms = mutable.terms();
+    ReplicatedLog log = mutable.log();
+    Metadata metadata = mutable.metadata();
     takenCommitIndex = local.log().getCommitIndex();
-    recovery = new Recovery(context, local, recovered);
-    peerWatermarks = new PeerWatermarks(local, recovery.getOwnEntries());
+    recovery =
+        new Recovery(
+            context,
+            local,
+            metadata,
+            terms,
+            log::discardUncommittedEntries,
+            mutable.peers()::forgetPeer,
+            recovered);
+    peerWatermarks = new PeerWatermarks(local, metadata, recovery.getOwnEntries());
     local.log().addListener(recovery.getOwnEntries());
-    revertDetector = new RevertDetector(context, local, recovery, peerWatermarks);
+    revertDetector = new RevertDetector(context, local, metadata, recovery, peerWatermarks);
     local.log().addListener(revertDetector);
-    commitGuard = new CommitGuard(context, local, recovery);
+    commitGuard = new CommitGuard(context, local, metadata, recovery);
     local.log().addListener(recovery);
+    ExecutionWriter executionWriter = mutable.createExecutionWriter(context);
     applier =
-        new Applier(context, local, state, scopeMachine, batchExecutor, new ApplierListener());
+        new Applier(
+            context,
+            local,
+            executionWriter,
+            state,
+            scopeMachine,
+            batchExecutor,
+            new ApplierListener());
     stateComparison = new StateComparison(context, local, applier);
-    snapshotter = new Snapshotter(context, local, applier, snapshot);
+    snapshotter = new Snapshotter(context, local, executionWriter, applier, snapshot);
     uploader = new Uploader(context, local, applier, snapshotter);
     downloader = new Downloader(context);
-    snapshotReceiver = new SnapshotReceiver(context, local, loader, downloader);
+    snapshotReceiver = new SnapshotReceiver(context, local, revertDetector, loader, downloader);
     unitRepairer = new UnitRepairer(context, local, applier, downloader);
-    follower = new Follower(context, local, recovery, revertDetector, applier);
+    follower = new Follower(context, local, log, terms, recovery, revertDetector, applier);
 
     catchUp = new CatchUp(context, local, follower, snapshotReceiver, downloader);
     logTails = new LogTailExchange(context, local, recovery, follower, catchUp);
@@ -187,15 +211,27 @@ public final class Replica {
     leases = new Leases(context, terms, recovery);
     witness = new GrantWitness(context, local, recovery, applier);
     holder = new LeaseHolder(context, local, applier, leases, witness, loadMeter);
-    leaderRole = new LeaderRole(context, local, recovery, applier, snapshotter, tuner, holder);
-    takeover = new RecoveryTakeover(context, local, applier, snapshotter);
-    voter = new Voter(context, local, recovery, takeover);
-    suspicion = new LeaderSuspicion(context, local, recovery);
+    leaderRole =
+        new LeaderRole(
+            context,
+            local,
+            log,
+            terms,
+            mutable.slowReplicas(),
+            recovery,
+            applier,
+            snapshotter,
+            tuner,
+            holder);
+    takeover = new RecoveryTakeover(context, local, log, applier, snapshotter);
+    voter = new Voter(context, local, terms, recovery, takeover);
+    LeaderSuspicion suspicion =
+        new LeaderSuspicion(context, local, terms, mutable.detector(), recovery);
     candidate =
         new Candidate(
-            context, local, recovery, voter, suspicion, takeover, leaderRole::startAfterElection);
+            context, local, terms, recovery, voter, suspicion, takeover, this::startAfterElection);
     fastElection =
-        new FastElection(context, local, recovery, takeover, suspicion, voter, candidate);
+        new FastElection(context, local, terms, recovery, takeover, suspicion, voter, candidate);
     reads =
         new ReadCoordinator(
             context, local, recovery, applier, leaderRole, leases, holder, loadMeter);
@@ -228,12 +264,14 @@ public final class Replica {
             new GatewayIntake(context, loadMeter, scopeMeter),
             downloader,
             uploader.getBuffers());
-    offerGate = new SnapshotOfferGate(context, local, revertDetector, applier::getAppliedIndex);
+    offerGate =
+        new SnapshotOfferGate(context, local, follower, revertDetector, applier::getAppliedIndex);
     feedHistory =
         new FeedHistory(
             context,
             local,
             offerGate,
+            commitGuard,
             downloader,
             router::isServing,
             applier::getState,
@@ -264,11 +302,17 @@ public final class Replica {
             versions,
             stateComparison,
             tuner,
+            mutable.disk()::sampleWriteLatencies,
             new LatestReport());
     heartbeats =
         new HeartbeatExchange(
             context,
             local,
+            log,
+            terms,
+            mutable.peers(),
+            mutable.detector(),
+            mutable.elections(),
             recovery,
             applier,
             peerWatermarks,
@@ -373,7 +417,7 @@ public final class Replica {
     switch (event) {
       case CONTROL_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.CONTROL);
       case DATA_STREAM_REOPENED -> {
-        local.peers().recordReopenedStream();
+        mutable.peers().recordReopenedStream();
         revertDetector.recordReopenedStream(peer, Lane.DATA);
       }
       case BULK_STREAM_REOPENED -> revertDetector.recordReopenedStream(peer, Lane.BULK);
@@ -382,14 +426,12 @@ public final class Replica {
         if (event == LinkEvent.DATA_STREAM_CLOSED) {
           witness.releaseGrantsSharedWith(peer);
         }
-        local.elections().recordLinkEvent(peer, event);
-        local.detector().recordLinkEvent(peer, event);
+        mutable.elections().recordLinkEvent(peer, event);
+        mutable.detector().recordLinkEvent(peer, event);
       }
       case PARTIAL_DATA_MESSAGE -> {
         recovery.recordTransferProgress(peer);
-        if (suspicion.recordPartialMessage(peer)) {
-          follower.requestReply(peer);
-        }
+        follower.recordPartialMessage(peer);
       }
       case PARTIAL_BULK_MESSAGE -> {
         recovery.recordTransferProgress(peer);
@@ -403,9 +445,8 @@ public final class Replica {
     context.advanceClocks(now);
     Replicator replicator = leaderRole.getReplicator();
     switch (event) {
-      case DiskEvent.Written(long sequence) -> local.disk().completeWrites(sequence);
-      case DiskEvent.FeedAppended(long lastIndex) ->
-          local.disk().getFeed().completeWrites(lastIndex);
+      case DiskEvent.Written(long sequence) -> mutable.disk().completeWrites(sequence);
+      case DiskEvent.FeedAppended(long lastIndex) -> mutable.disk().completeFeedWrites(lastIndex);
       case DiskEvent.EntriesRead read -> {
         if (!uploader.completeRead(read) && replicator != null) {
           replicator.completeRead(read);
@@ -483,7 +524,7 @@ public final class Replica {
   /** Prepares a planned stop. {@link ReplicaStatus#drainPhase} tells when that is complete. */
   public void startDrain(ClockReading now) {
     context.advanceClocks(now);
-    local.drain().startDrain();
+    mutable.drain().startDrain();
   }
 
   /**
@@ -493,7 +534,7 @@ public final class Replica {
   public boolean saveCommitIndex() {
     commitGuard.recordTermBoundaries();
     recovery.saveCommitIndex();
-    local.disk().flush(0);
+    mutable.disk().flush(0);
     return !local.disk().hasPendingWrites();
   }
 
@@ -518,19 +559,19 @@ public final class Replica {
    * otherwise null. The host stores the result for offline backups.
    */
   public @Nullable IdleLogTime takeIdleLogTime() {
-    return local.log().takeIdleLogTime();
+    return mutable.log().takeIdleLogTime();
   }
 
   /** Handles timeouts. The host calls this about every 10 ms. */
   public void advanceTime(ClockReading now) {
     context.advanceClocks(now);
-    local.detector().advanceTime(leaderRole.getHandoffTarget());
+    mutable.detector().advanceTime(leaderRole.getHandoffTarget());
     recovery.advanceTime();
     commitGuard.recordTermBoundaries();
     if (local.drain().isStarted()) {
       advanceDrain();
     }
-    local
+    mutable
         .slowReplicas()
         .advanceTime(
             terms.getLeader(),
@@ -599,7 +640,7 @@ public final class Replica {
     downloader.flush();
     recovery.promoteIfEligible();
     flushDisk();
-    local.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
+    mutable.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
     return applier.hasWork() ? 0 : context.getFlushDelayNanos();
   }
 
@@ -633,7 +674,7 @@ public final class Replica {
     boolean holdsGrants = witness.releaseAllGrants();
     if ((holdsGrants || leaderRole.getReplicator() != null)
         && local.peers().hasConnectedPeer(Message.Heartbeat::electable)) {
-      local.drain().recordResponsibility();
+      mutable.drain().recordResponsibility();
     }
   }
 
@@ -653,6 +694,11 @@ public final class Replica {
         snapshot -> callback.accept(applier.getState().getPrefix().position(), snapshot));
   }
 
+  private void startAfterElection(Payload firstEntry) {
+    mutable.elections().recordWin(firstEntry);
+    leaderRole.startAfterElection(firstEntry);
+  }
+
   private void advanceElections() {
     fastElection.flush(leaderRole.isLeading());
     voter.flush();
@@ -661,7 +707,7 @@ public final class Replica {
 
   private void flushDisk() {
     Replicator replicator = leaderRole.getReplicator();
-    local
+    mutable
         .disk()
         .flush(
             replicator == null
@@ -732,7 +778,12 @@ public final class Replica {
           replicator.handleCatchUpReply(sender, senderBootId, reply);
         }
       }
-      case Message.LogTailMessage tail -> logTails.handleMessage(sender, tail);
+      case Message.LogTailMessage tail -> {
+        if (tail instanceof Message.LogTailChunk chunk) {
+          terms.observeTerm(chunk.term());
+        }
+        logTails.handleMessage(sender, tail);
+      }
 
       case Message.TransferMessage transfer -> dispatchTransferMessage(sender, transfer);
       case Message.LogChunk chunk -> {
@@ -817,7 +868,7 @@ public final class Replica {
     AppliedState state = snapshotReceiver.completeInstall(event);
     if (state != null) {
       applier.installState(state);
-      local.dropUncomparedEntries(state.getIndex());
+      mutable.dropUncomparedEntries(state.getIndex());
       feedHistory.skipThrough(event.snapshot().position().index());
       snapshotter.completeInstall(event.snapshot(), state.equals(applier.getState()));
       gateway.handleSnapshotInstall();

@@ -20,13 +20,15 @@ import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.StateComparison;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.core.state.context.LatencyHistogram;
 import io.sunlog.core.state.context.LatestReport;
 import io.sunlog.core.state.context.LoadMeter;
 import io.sunlog.core.state.context.Measurements;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.transfer.FeedHistory;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Describes a replica to its peers, in heartbeats, and to its host, in a status. */
@@ -47,11 +49,11 @@ record Reporter(
     VersionGuard versions,
     StateComparison stateComparison,
     Tuner tuner,
+    Supplier<LatencyHistogram.Sample> writeLatencies,
     LatestReport latest) {
 
   Message.Heartbeat createHeartbeat() {
-    Measurements measurements =
-        new Measurements(loadMeter.sampleLatencies(), local.disk().sampleWriteLatencies());
+    Measurements measurements = new Measurements(loadMeter.sampleLatencies(), writeLatencies.get());
     Message.Heartbeat heartbeat = describeReplica(measurements);
     latest.recordReport(heartbeat, measurements);
     return heartbeat;
@@ -96,7 +98,7 @@ record Reporter(
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
     int electionQuorum = context.getMembership().getElectionQuorum();
     long highestCommitIndex = findHighestCommitIndex();
@@ -144,7 +146,7 @@ record Reporter(
 
   /** An electable peer reaches an election quorum, even if this replica does not. */
   private int countToleratedFailures() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int count =
         (recovery.isVoter() && !local.disk().isStalled() ? 1 : 0)
             + peers.countPeers(peers::isHealthy)
@@ -189,7 +191,7 @@ record Reporter(
           Math.max(0, highestCommitIndex - local.log().getLastIndex()),
           latest.getHeartbeat());
     }
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(replica);
     long reportedIndex = heartbeat == null ? 0 : heartbeat.lastPosition().index();
     return new ReplicaStatus.PeerStatus(

@@ -8,7 +8,7 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.LoadMeter;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Controller;
 import io.sunlog.core.tuning.ExportedState;
 import io.sunlog.core.tuning.GatewayLoad;
@@ -214,7 +214,7 @@ public final class Tuner {
   }
 
   private Observation.ReplicaObservation observePeer(int peer, boolean eligibleLeader) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
     if (heartbeat == null) {
       int[] roundTrips = new int[context.getReplicaCount()];

@@ -26,8 +26,9 @@ import io.sunlog.core.model.request.ResultSink;
 import io.sunlog.core.model.support.ByteCounter;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ExecutionWriter;
 import io.sunlog.core.state.durable.FeedWriter;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.state.peer.LogTimeBounds;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.statemachine.Pager;
@@ -155,8 +156,9 @@ public final class Applier {
   }
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final FeedWriter feed;
+  private final ExecutionWriter writer;
   private final Listener listener;
   private final ByteCounter protocolSinkBytes = new ByteCounter();
   private final CallbackQueue callbacks = new CallbackQueue();
@@ -193,6 +195,7 @@ public final class Applier {
   public Applier(
       ReplicaContext context,
       LocalState local,
+      ExecutionWriter writer,
       AppliedState state,
       StateMachine scopeMachine,
       BatchExecutor batchExecutor,
@@ -200,6 +203,7 @@ public final class Applier {
     this.context = context;
     this.log = local.log();
     this.feed = local.disk().getFeed();
+    this.writer = writer;
     this.state = state;
     this.scopeMachine = scopeMachine;
     supportedVersion = Payload.ClusterVersion.getSupported(scopeMachine);
@@ -214,7 +218,7 @@ public final class Applier {
     ExecutionTimer timer = new ExecutionTimer(batchExecutor.getClock());
     queue = new ExecutionQueue(context, batchExecutor, callbacks, timer);
     costs = new CostEstimator(context, scopeMachine, timer.hasClock());
-    loads = new StateLoads(context, local, queue, callbacks, this::queueLoadedQueries);
+    loads = new StateLoads(context, local, writer, queue, callbacks, this::queueLoadedQueries);
     loads.setPager(state.getExecutionState().getPager());
     LogTimeBounds logTimes = local.peers().getLogTimes();
     queries =
@@ -448,7 +452,7 @@ public final class Applier {
     finishQueuedWork();
     if (installed.getIndex() > state.getIndex()) {
       LogPrefix prefix = installed.getPrefix();
-      log.acceptSnapshot(prefix);
+      writer.acceptSnapshot(prefix);
       state = installed;
       loads.setPager(installed.getExecutionState().getPager());
       queuedPosition = prefix.position();
@@ -534,6 +538,6 @@ public final class Applier {
       }
     }
     memoryUse = newMemoryUse;
-    feed.appendRecords(records);
+    writer.appendFeedRecords(records);
   }
 }

@@ -9,6 +9,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ExecutionWriter;
 import io.sunlog.statemachine.Pager;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class Snapshotter {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final ExecutionWriter writer;
   private final Applier applier;
   private final ReplicaContext.Stopwatch sinceSnapshot;
 
@@ -64,10 +66,12 @@ public final class Snapshotter {
   public Snapshotter(
       ReplicaContext context,
       LocalState local,
+      ExecutionWriter writer,
       Applier applier,
       @Nullable SnapshotDescriptor recovered) {
     this.context = context;
     this.local = local;
+    this.writer = writer;
     this.applier = applier;
     sinceSnapshot = context.createStopwatch();
     if (recovered != null) {
@@ -152,7 +156,7 @@ public final class Snapshotter {
     if (checkpoints.size() > 1) {
       long neededIndex = transferIndexes.stream().reduce(followerIndex, Math::min);
       int keptSlot = Math.max(0, findCheckpoint(1, sizeBytes / KEPT_LOG_DIVISOR));
-      compactLog(
+      writer.compactLog(
           Math.min(Math.max(neededIndex, oldestIndex), checkpoints.get(keptSlot).getIndex()));
     }
   }
@@ -192,14 +196,6 @@ public final class Snapshotter {
         && applier.getAppliedIndex()
             > (checkpoints.isEmpty() ? 0 : checkpoints.getLast().getIndex())
         && sinceSnapshot.hasElapsed(MIN_PAGER_INTERVAL_NANOS);
-  }
-
-  private void compactLog(long index) {
-    long throughIndex = Math.min(index, local.disk().getDurableIndex());
-    if (throughIndex > local.log().getBase().index()) {
-      local.log().compactThrough(throughIndex);
-      context.submitDiskRequest(new DiskRequest.CompactLog(throughIndex));
-    }
   }
 
   /**

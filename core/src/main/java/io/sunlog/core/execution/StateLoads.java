@@ -11,7 +11,8 @@ import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.ExecutionWriter;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayDeque;
@@ -45,6 +46,7 @@ public final class StateLoads {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final ExecutionWriter writer;
   private final ExecutionQueue queue;
   private final CallbackQueue callbacks;
   private final Consumer<ColdQueries> queryListener;
@@ -71,11 +73,13 @@ public final class StateLoads {
   StateLoads(
       ReplicaContext context,
       LocalState local,
+      ExecutionWriter writer,
       ExecutionQueue queue,
       CallbackQueue callbacks,
       Consumer<ColdQueries> queryListener) {
     this.context = context;
     this.local = local;
+    this.writer = writer;
     this.queue = queue;
     this.callbacks = callbacks;
     this.queryListener = queryListener;
@@ -139,7 +143,7 @@ public final class StateLoads {
 
   /** Prefetches for the new entries after {@code queuedIndex}, committed or not. */
   void prefetchEntries(long queuedIndex) {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     long fromIndex = Math.max(prefetchedIndex, queuedIndex) + 1;
     prefetchedIndex = Math.min(log.getLastIndex(), queuedIndex + MAX_PREFETCH_INDEX_COUNT);
     if (pager == null || pager.isFullyResident() || fromIndex > prefetchedIndex) {
@@ -170,7 +174,7 @@ public final class StateLoads {
     entryLoad = new DiskRequest.LoadUnits(target, units, true, /* optional= */ false);
     entryLoadFailed = false;
     entryLoadRunning = true;
-    local.disk().startLoad();
+    writer.startLoad();
     context.submitDiskRequest(entryLoad);
   }
 
@@ -181,7 +185,7 @@ public final class StateLoads {
   /** Lets the entry go on, which then loads its units itself. */
   void cancelEntryLoad() {
     entryLoad = null;
-    local.disk().finishLoad();
+    writer.finishLoad();
   }
 
   void loadForQueries(ColdQueries queries) {

@@ -13,7 +13,7 @@ import io.sunlog.core.model.request.ResultSink;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadCoordinator;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.durable.TermView;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CommandProposer {
   private final ReplicaContext context;
   private final GatewayIntake intake;
-  private final TermState terms;
+  private final TermView terms;
   private final ProposalQueue proposals;
   private final ReadCoordinator reads;
   private final Long2ObjectHashMap<PendingCommandBatch> batchesByNumber =
@@ -39,7 +39,7 @@ final class CommandProposer {
   CommandProposer(
       ReplicaContext context,
       GatewayIntake intake,
-      TermState terms,
+      TermView terms,
       ProposalQueue proposals,
       ReadCoordinator reads) {
     this.context = context;

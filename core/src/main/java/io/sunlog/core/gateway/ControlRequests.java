@@ -15,7 +15,7 @@ import io.sunlog.core.model.request.RecoveryToken;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.durable.TermView;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,7 +61,7 @@ public final class ControlRequests {
   private record Routing(Router.Route route, int leader, boolean serving) {}
 
   private final ReplicaContext context;
-  private final TermState terms;
+  private final TermView terms;
   private final Router router;
   private final Applier applier;
   private final Administrator administrator;
@@ -75,7 +75,7 @@ public final class ControlRequests {
 
   public ControlRequests(
       ReplicaContext context,
-      TermState terms,
+      TermView terms,
       Router router,
       Applier applier,
       Administrator administrator,

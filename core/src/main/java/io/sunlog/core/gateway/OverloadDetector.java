@@ -6,7 +6,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.context.WorkLimit;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +170,7 @@ final class OverloadDetector {
    * decrease. A target below the latency of an empty queue would lower the limit to its minimum.
    */
   private void updateTargetLatency(long oldestAgeNanos) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int quorum = local.log().getQuorums().replicationQuorum();
     int syncMicros = local.disk().getSyncMicros();
     long syncNanos =

@@ -7,7 +7,7 @@ import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.state.durable.LogListener;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.tuning.ReadStrategy;
 
 /**
@@ -15,13 +15,13 @@ import io.sunlog.core.tuning.ReadStrategy;
  * is free without quorum reads.
  */
 final class ConflictIndex implements LogListener {
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Applier applier;
   private final ConflictWaits.Meter meter;
   private ConflictWaits waits;
   private long lastAddedIndex;
 
-  ConflictIndex(ReplicatedLog log, Applier applier, ConflictWaits.Meter meter) {
+  ConflictIndex(LogView log, Applier applier, ConflictWaits.Meter meter) {
     this.log = log;
     this.applier = applier;
     this.meter = meter;

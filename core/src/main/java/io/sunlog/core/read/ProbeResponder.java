@@ -10,7 +10,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -77,7 +77,7 @@ final class ProbeResponder {
     if (!recovery.isVoter()) {
       return;
     }
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     // The winner of a recovery commits entries that no read quorum need have.
     if (log.getLastPosition().term() < local.metadata().getUnanimousVoteTerm()) {
       return;

@@ -6,14 +6,14 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.ReadStrategy;
 
 /** Chooses whom a gateway's rounds ask first. That decides their latency, and nothing more. */
 final class ProbeTargets {
   private final ReplicaContext context;
   private final LocalState local;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final Applier applier;
 
   ProbeTargets(ReplicaContext context, LocalState local, Applier applier) {

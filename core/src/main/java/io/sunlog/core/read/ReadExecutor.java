@@ -5,7 +5,7 @@ import io.sunlog.core.execution.ConflictWaits;
 import io.sunlog.core.execution.machine.SelectedQueries;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.state.context.LoadMeter;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -26,7 +26,7 @@ final class ReadExecutor {
   private record ApplyWait(
       SelectedQueries reads, long index, long lastTerm, ReadStrategy strategy) {}
 
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Applier applier;
   private final ConflictWaits.Meter meter;
   private final ConflictIndex conflicts;
@@ -39,7 +39,7 @@ final class ReadExecutor {
 
   private long observedTerm;
 
-  ReadExecutor(ReplicatedLog log, Applier applier, LoadMeter loadMeter) {
+  ReadExecutor(LogView log, Applier applier, LoadMeter loadMeter) {
     this.log = log;
     this.applier = applier;
     meter = loadMeter::recordConflictTests;

@@ -12,7 +12,7 @@ import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.ReadStrategy;
@@ -141,7 +141,7 @@ final class RegionalReads {
   }
 
   private long estimateReadNanos(Grant grant, boolean leased) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int peer = grant.getHolder();
     int confirmers = grant.getWitnesses() & context.getPeerSet() & ~ReplicaSets.of(peer);
     if (peer == context.getSelf()) {

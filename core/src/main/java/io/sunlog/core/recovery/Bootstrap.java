@@ -3,8 +3,9 @@ package io.sunlog.core.recovery;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.Metadata;
+import io.sunlog.core.state.peer.PeerView;
 
 /**
  * This disk's permission to start a new log, in an election by all replicas. It lasts until the
@@ -13,24 +14,26 @@ import io.sunlog.core.state.peer.PeerTable;
 public final class Bootstrap {
   private final ReplicaContext context;
   private final LocalState local;
+  private final Metadata metadata;
 
   /** Whether a restart would find the permission. */
   private boolean durablyPermitted;
 
-  Bootstrap(ReplicaContext context, LocalState local, boolean granted) {
+  Bootstrap(ReplicaContext context, LocalState local, Metadata metadata, boolean granted) {
     this.context = context;
     this.local = local;
-    durablyPermitted = granted && !local.metadata().isBootstrapConsumed();
+    this.metadata = metadata;
+    durablyPermitted = granted && !metadata.isBootstrapConsumed();
   }
 
   /** Returns whether {@code log} or its snapshot has a client's entry of this cluster. */
-  public static boolean hasOwnClientEntries(ReplicatedLog log) {
+  public static boolean hasOwnClientEntries(LogView log) {
     return log.hasClientEntries() && !log.hasOnlyRestoredState();
   }
 
   /** Returns whether this replica may vote in a bootstrap. */
   public boolean isPermitted() {
-    return isDurablyPermitted() && !local.metadata().isBootstrapConsumed();
+    return isDurablyPermitted() && !metadata.isBootstrapConsumed();
   }
 
   /** Returns the value for heartbeats. */
@@ -40,7 +43,7 @@ public final class Bootstrap {
 
   /** Returns whether this replica and all its peers have the permission. */
   public boolean isPermittedByAll() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return isPermitted()
         && peers.countConnectedPeers(Message.Heartbeat::bootstrapPermitted)
             == context.getReplicaCount() - 1;
@@ -48,22 +51,22 @@ public final class Bootstrap {
 
   void advanceTime(boolean voter) {
     // The log time of a backup continues only once the new cluster can take writes.
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     context
         .getLogClock()
         .setPaused(
             log.hasOnlyRestoredState()
                 && (log.getTerm(log.getCommitIndex()) == 0 || isPermitted()));
-    if (!local.metadata().isBootstrapConsumed()
+    if (!metadata.isBootstrapConsumed()
         && (hasOwnClientEntries(log) || isShownCompleteByPeers(voter))) {
-      local.metadata().consumeBootstrap();
+      metadata.consumeBootstrap();
       local.disk().runWhenDurable(() -> durablyPermitted = false);
     }
   }
 
   /** Once an election quorum are voters, only lost disks can prevent an ordinary election. */
   private boolean isShownCompleteByPeers(boolean voter) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return (voter ? 1 : 0) + peers.countPeers(peers::isConnectedVoter)
             >= context.getMembership().getElectionQuorum()
         || peers.hasConnectedPeer(

@@ -6,9 +6,9 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.Metadata;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.MetadataView;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,8 +26,8 @@ public final class CertainPrefix {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
-  private final PeerTable peers;
+  private final LogView log;
+  private final PeerView peers;
 
   /** For recent terms, the candidate whose votes have left no other an election quorum. */
   private final NavigableMap<Long, CandidateStart> soleCandidatesByTerm = new TreeMap<>();
@@ -81,7 +81,7 @@ public final class CertainPrefix {
    * earlier recovery does not count, as it wrote nothing in this index range.
    */
   private boolean isLaterLeaderExcluded() {
-    Metadata metadata = local.metadata();
+    MetadataView metadata = local.metadata();
     int reliableCount =
         (metadata.isRejoinRequired() || metadata.isCopied() ? 0 : 1)
             + peers.countPeers(peers::hasReliableDisk);

@@ -9,7 +9,8 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.Metadata;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class CommitGuard {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final Metadata metadata;
   private final Recovery recovery;
 
   /** The term of each peer's last heartbeat reply. */
@@ -34,9 +36,11 @@ public final class CommitGuard {
 
   private int peersWithComparedFeed = ReplicaSets.EMPTY;
 
-  public CommitGuard(ReplicaContext context, LocalState local, Recovery recovery) {
+  public CommitGuard(
+      ReplicaContext context, LocalState local, Metadata metadata, Recovery recovery) {
     this.context = context;
     this.local = local;
+    this.metadata = metadata;
     this.recovery = recovery;
     comparedTerms = new long[context.getReplicaCount()];
     sinceFeedRequests = new ReplicaContext.Stopwatch[comparedTerms.length];
@@ -44,15 +48,25 @@ public final class CommitGuard {
 
   /** Records where committed terms start and end, for peers that return after a compaction. */
   public void recordTermBoundaries() {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     // The saved commit index must be in the last recorded term.
     for (long startIndex = findUnrecordedTermStart();
         startIndex <= log.getCommitIndex() && log.hasClientEntriesThrough(log.getCommitIndex());
         startIndex = findUnrecordedTermStart()) {
       if (startIndex > log.getBase().index() && local.metadata().getLastCommittedTerm() > 0) {
-        local.metadata().addTermBoundary(log.getPosition(startIndex - 1));
+        metadata.addTermBoundary(log.getPosition(startIndex - 1));
       }
-      local.metadata().addTermBoundary(log.getPosition(startIndex));
+      metadata.addTermBoundary(log.getPosition(startIndex));
+    }
+  }
+
+  /**
+   * Records {@code termEnd}, a peer's last committed entry of a term that a snapshot has skipped.
+   */
+  public void adoptTermEnd(LogPosition termEnd) {
+    // A recovery may have discarded committed entries of an earlier epoch.
+    if (termEnd.term() >= metadata.getEpoch().term()) {
+      metadata.adoptTermEnd(termEnd);
     }
   }
 
@@ -97,7 +111,7 @@ public final class CommitGuard {
   }
 
   private void comparePositions(int sender, long fromIndex, List<LogPosition> positions) {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     if (sinceFeedRequests[sender] == null || fromIndex != log.getCommitIndex()) {
       return;
     }
@@ -112,7 +126,7 @@ public final class CommitGuard {
   }
 
   private boolean needsFeedComparison(int peer) {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     if (ReplicaSets.contains(peersWithComparedFeed, peer)
         || log.hasOnlyRestoredState()
         || !log.hasClientEntriesThrough(log.getCommitIndex())) {
@@ -156,7 +170,7 @@ public final class CommitGuard {
 
   /** As {@link #admitAppend}, for one {@code position} in the log of {@code sender}. */
   private boolean admitPosition(int sender, LogPosition position) {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     boolean agrees =
         position.index() > log.getCommitIndex()
             || log.contains(position)

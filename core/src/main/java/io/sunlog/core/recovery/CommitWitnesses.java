@@ -6,6 +6,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.Metadata;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 
@@ -32,6 +33,7 @@ public final class CommitWitnesses {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final Metadata metadata;
   private final long startNanos;
 
   /** This replica's last heartbeats, newest first. */
@@ -42,9 +44,10 @@ public final class CommitWitnesses {
 
   private long quorumWindowEndNanos;
 
-  CommitWitnesses(ReplicaContext context, LocalState local) {
+  CommitWitnesses(ReplicaContext context, LocalState local, Metadata metadata) {
     this.context = context;
     this.local = local;
+    this.metadata = metadata;
     startNanos = context.getNowNanos();
     windowEndNanos = new long[context.getReplicaCount()];
   }
@@ -57,8 +60,13 @@ public final class CommitWitnesses {
 
   /** Returns the highest commit position that this replica has reached or was told. */
   public LogPosition updateCommitPosition() {
-    local.metadata().raiseWitnessedCommit(local.log().getPosition(local.log().getCommitIndex()));
-    return local.metadata().getWitnessedCommit();
+    metadata.raiseWitnessedCommit(local.log().getPosition(local.log().getCommitIndex()));
+    return metadata.getWitnessedCommit();
+  }
+
+  /** Records the commit position in a heartbeat of this epoch. */
+  public void recordReportedCommit(LogPosition commitPosition) {
+    metadata.raiseWitnessedCommit(commitPosition);
   }
 
   public void recordSentHeartbeat(Message.Heartbeat heartbeat) {

@@ -44,10 +44,11 @@ final class DiskVerification {
   /** The peers whose entries have been reported to arrive at other peers. */
   private int reportedSenders = ReplicaSets.EMPTY;
 
-  DiskVerification(ReplicaContext context, LocalState local, boolean watermarkValid) {
+  DiskVerification(
+      ReplicaContext context, LocalState local, Metadata metadata, boolean watermarkValid) {
     this.context = context;
     this.local = local;
-    metadata = local.metadata();
+    this.metadata = metadata;
     // An earlier start creates the watermark at its promotion, which can precede its catch-up.
     strict =
         context.isStrictRestart()

@@ -9,7 +9,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -21,12 +21,12 @@ final class EntryDigests {
   private static final int MAX_PENDING_READS = 64;
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LogView log;
 
   /** Storage completes the reads in the order of their requests. */
   private final Queue<Consumer<@Nullable EntryDigest>> callbacks = new ArrayDeque<>();
 
-  EntryDigests(ReplicaContext context, ReplicatedLog log) {
+  EntryDigests(ReplicaContext context, LogView log) {
     this.context = context;
     this.log = log;
   }

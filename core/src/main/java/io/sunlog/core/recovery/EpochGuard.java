@@ -9,11 +9,13 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.state.durable.Metadata;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * Decides which epoch this disk belongs to, and admits only that epoch's messages.
@@ -28,6 +30,8 @@ public final class EpochGuard {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final TermState terms;
+  private final IntConsumer forgetPeer;
   private final Metadata metadata;
   private final boolean hasDetachedFeed;
 
@@ -38,19 +42,27 @@ public final class EpochGuard {
   private boolean identificationStarted;
   private Epoch durableEpoch;
 
-  EpochGuard(ReplicaContext context, LocalState local, RecoveredState recovered) {
+  EpochGuard(
+      ReplicaContext context,
+      LocalState local,
+      Metadata metadata,
+      TermState terms,
+      IntConsumer forgetPeer,
+      RecoveredState recovered) {
     this.context = context;
     this.local = local;
-    metadata = local.metadata();
+    this.terms = terms;
+    this.forgetPeer = forgetPeer;
+    this.metadata = metadata;
     hasDetachedFeed = !recovered.detachedFeed().isEmpty();
     peerEpochs = new Epoch[context.getReplicaCount()];
     Arrays.fill(peerEpochs, Epoch.NONE);
     sinceIdentificationStart = context.createStopwatch();
     if (recovered.epoch().term() > metadata.getEpoch().term()) {
-      metadata.enterEpoch(recovered.epoch());
+      terms.enterEpoch(recovered.epoch());
     } else if (metadata.getEpoch().isNone() && hasData()) {
       // The data may be of any history, so only a recovery can continue it.
-      metadata.enterEpoch(Epoch.createRoot(context.getRandom().nextLong() | 1, 0));
+      terms.enterEpoch(Epoch.createRoot(context.getRandom().nextLong() | 1, 0));
     }
     durableEpoch = metadata.getEpoch();
   }
@@ -132,6 +144,11 @@ public final class EpochGuard {
     return false;
   }
 
+  /** Records this disk's vote for {@code request}, of an election by all replicas. */
+  public void recordUnanimousVote(Message.VoteRequest request) {
+    metadata.recordUnanimousVote(Epoch.deriveId(request.term(), request.bootIds()));
+  }
+
   /** Starts the epoch of the election by all replicas that this replica has won. */
   public void startEpoch(Message.VoteRequest request, boolean isIdentification) {
     long id = Epoch.deriveId(request.term(), request.bootIds());
@@ -158,7 +175,7 @@ public final class EpochGuard {
    * ordinary election.
    */
   public boolean isIdentificationDue() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     if (!metadata.getEpoch().isAnonymous()
         || metadata.getStartMark() != null
         || peers.countPeers(peers::isHealthy) < context.getReplicaCount() - 1) {
@@ -175,11 +192,11 @@ public final class EpochGuard {
     if (metadata.getEpoch().isNone()) {
       for (int peer = 0; peer < peerEpochs.length; peer++) {
         if (!List.of(Epoch.NONE, epoch).contains(peerEpochs[peer])) {
-          local.peers().forgetPeer(peer);
+          forgetPeer.accept(peer);
         }
       }
     }
-    local.terms().enterEpoch(epoch);
+    terms.enterEpoch(epoch);
     local.disk().runWhenDurable(() -> durableEpoch = epoch);
   }
 
@@ -189,7 +206,7 @@ public final class EpochGuard {
 
   /** A restored snapshot has term 0, and is a prefix of the log that starts from it. */
   private boolean hasData() {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     return (log.hasClientEntries() && log.getLastPosition().term() > 0)
         || metadata.getLastCommittedTerm() > 0
         || hasDetachedFeed;

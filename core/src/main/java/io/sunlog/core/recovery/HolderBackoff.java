@@ -7,8 +7,8 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.peer.PeerView;
 
 /**
  * Keeps a leader that has stepped down before its first commit from campaigning while a restarted
@@ -42,7 +42,7 @@ final class HolderBackoff {
   void advanceTime() {
     int leader = local.terms().getLeader();
     if (leader != Membership.NO_REPLICA) {
-      ReplicatedLog log = local.log();
+      LogView log = local.log();
       ledWithoutCommit =
           leader == context.getSelf()
               && log.getTerm(log.getCommitIndex()) < local.terms().getTerm();
@@ -57,7 +57,7 @@ final class HolderBackoff {
 
   /** The timeout does not run while this replica's queue hides its peers. */
   private void observeProgress() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(blockedVoter);
     if (heartbeat != null && heartbeat.lastPosition().isAfter(voterPosition)) {
       voterPosition = heartbeat.lastPosition();
@@ -68,7 +68,7 @@ final class HolderBackoff {
   }
 
   private boolean needsLongTail(int peer) {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     return local
         .peers()
         .isConnected(

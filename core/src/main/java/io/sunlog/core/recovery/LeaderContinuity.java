@@ -2,7 +2,7 @@ package io.sunlog.core.recovery;
 
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.durable.TermView;
 import java.util.function.IntPredicate;
 
 /**
@@ -14,14 +14,14 @@ import java.util.function.IntPredicate;
  */
 final class LeaderContinuity {
   private final ReplicaContext context;
-  private final TermState terms;
+  private final TermView terms;
 
   /** For each peer, the time of its last new connection. */
   private final long[] connectionNanos;
 
   private int unconfirmedPeers = ReplicaSets.EMPTY;
 
-  LeaderContinuity(ReplicaContext context, TermState terms) {
+  LeaderContinuity(ReplicaContext context, TermView terms) {
     this.context = context;
     this.terms = terms;
     connectionNanos = new long[context.getReplicaCount()];

@@ -9,7 +9,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class LogComparison {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final BooleanSupplier isServing;
   private final EntryDigests digests;
   private final Peer[] peers;

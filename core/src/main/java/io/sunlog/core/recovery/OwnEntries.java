@@ -6,7 +6,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogListener;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 
 /**
  * Tracks the suffix of the log that this start has written as a leader. Unlike any other holder,
@@ -16,12 +16,12 @@ public final class OwnEntries implements LogListener {
   private static final long NO_INDEX = Long.MAX_VALUE;
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LogView log;
   private long firstIndex = NO_INDEX;
   private long offeredIndex;
   private boolean endsWithHandoff;
 
-  OwnEntries(ReplicaContext context, ReplicatedLog log) {
+  OwnEntries(ReplicaContext context, LogView log) {
     this.context = context;
     this.log = log;
   }

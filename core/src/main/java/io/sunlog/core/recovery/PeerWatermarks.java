@@ -34,13 +34,15 @@ public final class PeerWatermarks {
   }
 
   private final LocalState local;
+  private final Metadata metadata;
   private final OwnEntries ownEntries;
   private final PeerStart[] starts;
 
-  public PeerWatermarks(LocalState local, OwnEntries ownEntries) {
+  public PeerWatermarks(LocalState local, Metadata metadata, OwnEntries ownEntries) {
     this.ownEntries = ownEntries;
     this.local = local;
-    starts = new PeerStart[local.metadata().getReplicaCount()];
+    this.metadata = metadata;
+    starts = new PeerStart[metadata.getReplicaCount()];
     Arrays.setAll(starts, _ -> new PeerStart(0, 0));
   }
 
@@ -65,8 +67,8 @@ public final class PeerWatermarks {
     if (mark.isAfter(starts[peer].latestMark)) {
       starts[peer].latestMark = mark;
     }
-    if (!local.metadata().getEpoch().isNone()) {
-      local.metadata().raisePeerWatermark(peer, mark);
+    if (!metadata.getEpoch().isNone()) {
+      metadata.raisePeerWatermark(peer, mark);
     }
   }
 
@@ -83,7 +85,6 @@ public final class PeerWatermarks {
 
   /** Returns the report for the reply to {@code heartbeat}, the last one of {@code peer}. */
   public DiskReport createReport(int peer, Message.Heartbeat heartbeat) {
-    Metadata metadata = local.metadata();
     PeerStart start = starts[peer];
     return new DiskReport(
         metadata.getPeerWatermark(peer),

@@ -15,9 +15,10 @@ import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogListener;
 import io.sunlog.core.state.durable.Metadata;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ public final class Recovery implements LogListener {
   private final ReplicaContext context;
   private final LocalState local;
   private final Metadata metadata;
+  private final TermState terms;
+  private final Runnable discardUncommittedEntries;
   private final DiskVerification verification;
   private final TransferReporter transferReporter;
   private final HolderBackoff holderBackoff;
@@ -62,18 +65,33 @@ public final class Recovery implements LogListener {
   private int demotionCount;
   private long lastUnvotableTerm;
 
-  public Recovery(ReplicaContext context, LocalState local, RecoveredState recovered) {
+  /**
+   * Creates the owner of {@code metadata}.
+   *
+   * @param discardUncommittedEntries truncates the log after its commit index
+   * @param forgetPeer discards all that a peer has reported
+   */
+  public Recovery(
+      ReplicaContext context,
+      LocalState local,
+      Metadata metadata,
+      TermState terms,
+      Runnable discardUncommittedEntries,
+      IntConsumer forgetPeer,
+      RecoveredState recovered) {
     this.context = context;
     this.local = local;
-    this.metadata = local.metadata();
-    verification = new DiskVerification(context, local, recovered.watermarkValid());
+    this.metadata = metadata;
+    this.terms = terms;
+    this.discardUncommittedEntries = discardUncommittedEntries;
+    verification = new DiskVerification(context, local, metadata, recovered.watermarkValid());
     transferReporter = new TransferReporter(context, local);
     holderBackoff = new HolderBackoff(context, local);
-    withholdingTimeout = new VoteLeaseTimeout(context, local);
-    bootstrap = new Bootstrap(context, local, recovered.bootstrapPermitted());
-    epochGuard = new EpochGuard(context, local, recovered);
+    withholdingTimeout = new VoteLeaseTimeout(context, local, terms);
+    bootstrap = new Bootstrap(context, local, metadata, recovered.bootstrapPermitted());
+    epochGuard = new EpochGuard(context, local, metadata, terms, forgetPeer, recovered);
     ownEntries = new OwnEntries(context, local.log());
-    witnesses = new CommitWitnesses(context, local);
+    witnesses = new CommitWitnesses(context, local, metadata);
     sinceCommitReachable = context.startStopwatch();
     sinceWitnessSample = context.startStopwatch();
     sinceStart = context.startStopwatch();
@@ -88,7 +106,7 @@ public final class Recovery implements LogListener {
       RollbackRepair possibleRepair = RollbackRepair.createIfPossible(context, local, recovered);
       flagDisk(damage);
       repair = possibleRepair;
-    } else if (metadata.isRejoinRequired() && local.terms().getTerm() == 0) {
+    } else if (metadata.isRejoinRequired() && terms.getTerm() == 0) {
       context.reportEvent(
           ProtocolEvent.EMPTY_DISK_FLAGGED,
           "the data directory is new"
@@ -171,7 +189,7 @@ public final class Recovery implements LogListener {
 
   private boolean isCommitMissing(IntPredicate isCounted) {
     LogPosition commit = metadata.getWitnessedCommit();
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return commit.isAfter(local.log().getLastPosition())
         && peers.countPeers(
                 peer ->
@@ -227,7 +245,7 @@ public final class Recovery implements LogListener {
 
   /** Returns the set of the flagged replicas among this one and its connected peers. */
   public int findFlaggedReplicas() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return (metadata.isRejoinRequired() ? ReplicaSets.of(context.getSelf()) : ReplicaSets.EMPTY)
         | peers.findPeers(
             peer ->
@@ -266,7 +284,7 @@ public final class Recovery implements LogListener {
               .formatted(getMark(), context.getReplicaId(peer), report.knownMark()));
     } else if (verification.recordReport(peer, report, promotionStarted)) {
       // A rollback can have lost a vote in the peer's term.
-      local.terms().observeTerm(reply.term());
+      terms.observeTerm(reply.term());
       lastUnvotableTerm = Math.max(lastUnvotableTerm, reply.term());
     }
   }
@@ -277,11 +295,8 @@ public final class Recovery implements LogListener {
     flagDisk(reason);
     if (metadata.hasOwnTail()) {
       // Peers may have other entries at these positions. A new term keeps the mark from decreasing.
-      ReplicatedLog log = local.log();
-      local.terms().observeTerm(log.getLastPosition().term() + 1);
-      if (log.getLastIndex() > log.getCommitIndex()) {
-        log.truncateFrom(log.getCommitIndex() + 1);
-      }
+      terms.observeTerm(local.log().getLastPosition().term() + 1);
+      discardUncommittedEntries.run();
     }
     stopWhenDurable(reason + "; restart the replica, and it will rejoin");
   }
@@ -353,7 +368,7 @@ public final class Recovery implements LogListener {
   }
 
   private void reportUnreachableCommit() {
-    if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
+    if (!terms.isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         || !local.peers().hasHealthyElectionQuorum()
         || !isCommitUnreachable()) {
       unreachableCommitReported = false;
@@ -386,9 +401,12 @@ public final class Recovery implements LogListener {
       return;
     }
     if (repair != null && rejoinEntry == null && repair.isComplete()) {
-      startMark = repair.restoreMetadata();
+      terms.observeTerm(repair.getLostMetadata().getTerm());
+      metadata.restoreLostFields(repair.getLostMetadata());
+      startMark = repair.getLostMark();
+      metadata.recordRejoin(startMark.rejoin());
       metadata.setStartMark(startMark);
-      lastUnvotableTerm = local.terms().getTerm();
+      lastUnvotableTerm = terms.getTerm();
       repair = null;
     }
     if (rejoinEntry != null

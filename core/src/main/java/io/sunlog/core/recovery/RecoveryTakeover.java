@@ -11,7 +11,7 @@ import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -46,10 +46,14 @@ public final class RecoveryTakeover {
   private Runnable startLeadership = () -> {};
 
   public RecoveryTakeover(
-      ReplicaContext context, LocalState local, Applier applier, Snapshotter snapshotter) {
+      ReplicaContext context,
+      LocalState local,
+      ReplicatedLog log,
+      Applier applier,
+      Snapshotter snapshotter) {
     this.context = context;
     this.local = local;
-    this.log = local.log();
+    this.log = log;
     this.applier = applier;
     this.snapshotter = snapshotter;
     certainPrefix = new CertainPrefix(context, local);
@@ -135,7 +139,7 @@ public final class RecoveryTakeover {
 
   /** A replica that is flagged in this epoch cannot rejoin by an entry of an earlier one. */
   private int countReplicas(boolean flagged) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return (local.metadata().isRejoinRequired() == flagged ? 1 : 0)
         + peers.countConnectedPeers(
             heartbeat ->

@@ -11,7 +11,8 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogListener;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.Metadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -86,7 +87,8 @@ public final class RevertDetector implements LogListener {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final Metadata metadata;
+  private final LogView log;
   private final Recovery recovery;
   private final PeerWatermarks peerWatermarks;
   private final LeaderContinuity continuity;
@@ -101,9 +103,14 @@ public final class RevertDetector implements LogListener {
   private boolean connectedSinceTakeover;
 
   public RevertDetector(
-      ReplicaContext context, LocalState local, Recovery recovery, PeerWatermarks peerWatermarks) {
+      ReplicaContext context,
+      LocalState local,
+      Metadata metadata,
+      Recovery recovery,
+      PeerWatermarks peerWatermarks) {
     this.context = context;
     this.local = local;
+    this.metadata = metadata;
     this.recovery = recovery;
     this.peerWatermarks = peerWatermarks;
     log = local.log();
@@ -257,7 +264,7 @@ public final class RevertDetector implements LogListener {
 
   @Override
   public void onReset(LogPosition base) {
-    local.metadata().setOwnTail(false);
+    metadata.setOwnTail(false);
   }
 
   /** Returns whether this replica may have written its last entries as a reverted leader. */
@@ -283,12 +290,17 @@ public final class RevertDetector implements LogListener {
       recovery.stopAsReverted("a peer's snapshot ends inside this replica's entry " + index);
       return false;
     }
-    local.metadata().setUncomparedIndex(index);
+    metadata.setUncomparedIndex(index);
     return true;
   }
 
+  /** Keeps the digest of the last entry of a snapshot that is about to be installed. */
+  public void recordSnapshotDigest(EntryDigest digest) {
+    metadata.addSnapshotDigest(digest, log.getCommitIndex());
+  }
+
   private void recordTakeover(int leader) {
-    local.metadata().setOwnTail(leader == context.getSelf());
+    metadata.setOwnTail(leader == context.getSelf());
     connectedSinceTakeover = true;
   }
 

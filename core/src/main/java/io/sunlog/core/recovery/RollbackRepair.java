@@ -10,7 +10,8 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.Metadata;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.MetadataView;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Observation;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class RollbackRepair {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final Metadata lostMetadata;
+  private final MetadataView lostMetadata;
   private final LogPosition lostPosition;
   private final @Nullable PeerReport[] reports;
 
@@ -54,13 +55,13 @@ final class RollbackRepair {
     return isReliable(local.metadata()) && isReliable(repair.lostMetadata) ? repair : null;
   }
 
-  private static boolean isReliable(Metadata metadata) {
+  private static boolean isReliable(MetadataView metadata) {
     return !metadata.isRejoinRequired() && !metadata.isCopied();
   }
 
   /** Returns false if a rejoin or an election by all replicas lies between the two states. */
   boolean isApplicable() {
-    Metadata metadata = local.metadata();
+    MetadataView metadata = local.metadata();
     return metadata.getEpoch().equals(lostMetadata.getEpoch())
         && metadata.getUnanimousVoteTerm() == lostMetadata.getUnanimousVoteTerm()
         && local.disk().getDurableMark().rejoin().equals(getLostMark().rejoin());
@@ -78,7 +79,7 @@ final class RollbackRepair {
 
   boolean isComplete() {
     LogPosition durable = local.log().getPosition(local.disk().getDurableIndex());
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return isApplicable()
         && local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         && !lostPosition.isAfter(durable)
@@ -87,21 +88,12 @@ final class RollbackRepair {
         && peers.countPeers(peer -> isReplying(peer) && isAhead(peer, durable)) == 0;
   }
 
-  /** Restores the lost metadata, and returns the mark with which the peers verify the disk. */
-  DurableWatermark restoreMetadata() {
-    Metadata metadata = local.metadata();
-    local.terms().observeTerm(lostMetadata.getTerm());
-    metadata.raiseRequiredPosition(lostMetadata.getRequiredPosition());
-    metadata.raiseWitnessedCommit(lostMetadata.getWitnessedCommit());
-    metadata.raiseDiskCounter(lostMetadata.getDiskCounter());
-    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
-      metadata.raisePeerWatermark(peer, lostMetadata.getPeerWatermark(peer));
-    }
-    metadata.recordRejoin(getLostMark().rejoin());
-    return getLostMark();
+  MetadataView getLostMetadata() {
+    return lostMetadata;
   }
 
-  private DurableWatermark getLostMark() {
+  /** Returns the mark with which the peers verify the repaired disk. */
+  DurableWatermark getLostMark() {
     return Objects.requireNonNullElse(
         lostMetadata.getStartMark(), lostMetadata.getMark(lostPosition));
   }

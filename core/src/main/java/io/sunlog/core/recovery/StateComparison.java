@@ -10,7 +10,7 @@ import io.sunlog.core.model.support.Digests;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.function.LongPredicate;
 
 /**
@@ -79,7 +79,7 @@ public final class StateComparison {
 
   /** Returns whether a committed state check follows {@link #scannedIndex}. */
   private boolean scanCommittedEntries() {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     scannedIndex = Math.max(scannedIndex, applier.getQueuedPosition().index());
     while (scannedIndex < log.getCommitIndex()) {
       LogEntry entry = log.getEntry(scannedIndex + 1);

@@ -5,7 +5,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 
 /**
  * Tells restarted peers whose entries still arrive here. A holder that has filled its link's queue
@@ -17,7 +17,7 @@ final class TransferReporter {
       DiskVerification.HOLDER_TIMEOUT_NANOS - 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final LocalState local;
   private final ReplicaContext.Stopwatch sinceReport;
 

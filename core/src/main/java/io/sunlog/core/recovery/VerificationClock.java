@@ -3,7 +3,7 @@ package io.sunlog.core.recovery;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 
 /**
  * Measures for how long this replica could hear its peers since the clock's creation. That is the
@@ -47,7 +47,7 @@ final class VerificationClock {
     return context.getTime().cappedNanos() + stallNanos - startCappedNanos;
   }
 
-  void recordLastHeartbeat(PeerTable peers, int peer) {
+  void recordLastHeartbeat(PeerView peers, int peer) {
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
     if (heartbeat != null) {
       recordHeartbeat(

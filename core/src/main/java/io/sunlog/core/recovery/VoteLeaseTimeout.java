@@ -16,21 +16,22 @@ final class VoteLeaseTimeout {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final TermState terms;
   private VerificationClock sinceLastPromise;
   private long startNanos;
 
   /** The set of peers that have answered a heartbeat sent after {@link #startNanos}. */
   private int repliedPeers = ReplicaSets.EMPTY;
 
-  VoteLeaseTimeout(ReplicaContext context, LocalState local) {
+  VoteLeaseTimeout(ReplicaContext context, LocalState local, TermState terms) {
     this.context = context;
     this.local = local;
+    this.terms = terms;
     sinceLastPromise = new VerificationClock(context);
   }
 
   /** Records the reply of {@code peer} to the heartbeat that was sent at {@code sentNanos}. */
   void recordReply(int peer, long sentNanos) {
-    TermState terms = local.terms();
     // The leader's last messages may have been queued during a stall.
     boolean mayLackLeader =
         terms.isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
@@ -54,7 +55,6 @@ final class VoteLeaseTimeout {
    * Counts the last heartbeat of {@code peer}. During a stall, many are queued behind one reply.
    */
   void recordHeartbeat(int peer) {
-    TermState terms = local.terms();
     if (terms.arePromisesSuspended() && ReplicaSets.contains(repliedPeers, peer)) {
       sinceLastPromise.recordLastHeartbeat(local.peers(), peer);
       if (sinceLastPromise.getElapsedNanos() >= TIMEOUT_NANOS) {

@@ -8,7 +8,7 @@ import io.sunlog.core.state.context.ReplicaContext;
  * The preparation for a planned stop. A draining replica still votes, replicates and answers
  * requests, but gives up the leadership and its grants, and tells its peers to assign it neither.
  */
-public final class Drain {
+public final class Drain implements DrainView {
   /** The progress of a drain. */
   public enum Phase {
     NONE,
@@ -35,6 +35,7 @@ public final class Drain {
     }
   }
 
+  @Override
   public boolean isStarted() {
     return started;
   }
@@ -44,7 +45,7 @@ public final class Drain {
     sinceResponsibility.restart();
   }
 
-  /** The last responsibility is followed by the time in which peers' proposals can still arrive. */
+  @Override
   public Phase getPhase() {
     if (!started) {
       return Phase.NONE;

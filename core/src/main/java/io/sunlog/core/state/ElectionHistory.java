@@ -10,10 +10,10 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.DiskWriter;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.durable.TermState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.DiskView;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.TermView;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The latest elections with their causes, for operators. Only its winner describes an election, and
  * heartbeats spread the description, so all replicas list the same. Nothing is stored on disk.
  */
-public final class ElectionHistory {
+public final class ElectionHistory implements ElectionHistoryView {
   /** Heartbeats carry the history for this long after it has grown, or a peer has connected. */
   private static final long REPORT_PERIOD_NANOS = 1000 * Timeouts.MILLISECOND;
 
@@ -32,9 +32,9 @@ public final class ElectionHistory {
   private record Entry(Election election, long arrivalNanos) {}
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
-  private final TermState terms;
-  private final PeerTable peers;
+  private final LogView log;
+  private final TermView terms;
+  private final PeerView peers;
   private final LeaderLossObserver observer;
   private final ReplicaContext.Stopwatch sinceChange;
   private final NavigableMap<Long, Entry> entriesByTerm = new TreeMap<>();
@@ -42,11 +42,7 @@ public final class ElectionHistory {
   private int connectedPeers = ReplicaSets.EMPTY;
 
   ElectionHistory(
-      ReplicaContext context,
-      ReplicatedLog log,
-      DiskWriter disk,
-      TermState terms,
-      PeerTable peers) {
+      ReplicaContext context, LogView log, DiskView disk, TermView terms, PeerView peers) {
     this.context = context;
     this.log = log;
     this.terms = terms;
@@ -89,17 +85,17 @@ public final class ElectionHistory {
     addElection(new Election(terms.getTerm(), context.getSelf(), loss, 0));
   }
 
-  /** See {@link MonitoringReport#leaderLoss}. */
+  @Override
   public @Nullable LeaderLoss getLeaderLoss() {
     return observer.describeLoss();
   }
 
-  /** Returns the elections, newest first. */
+  @Override
   public List<Election> getElections() {
     return entriesByTerm.descendingMap().values().stream().map(this::updateAge).toList();
   }
 
-  /** Returns the elections for the next heartbeat. */
+  @Override
   public List<Election> getElectionsToReport() {
     return sinceChange.hasElapsed(REPORT_PERIOD_NANOS) ? List.of() : getElections();
   }

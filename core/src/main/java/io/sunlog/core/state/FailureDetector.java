@@ -6,8 +6,9 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.durable.TermView;
 import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Observation;
 
 /**
@@ -17,7 +18,7 @@ import io.sunlog.core.tuning.Observation;
  * <p>Replicas run the same load on similar machines, so the stalls of two of them predict the
  * leader's. See journal/failure-detector.md.
  */
-public final class FailureDetector {
+public final class FailureDetector implements FailureDetectorView {
   private static final long SILENCE_TIMEOUT_NANOS = 250 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
 
@@ -43,8 +44,8 @@ public final class FailureDetector {
   private static final long STABLE_CONTACT_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
-  private final TermState terms;
-  private final PeerTable peers;
+  private final TermView terms;
+  private final PeerView peers;
   private final ReplicaContext.Stopwatch sinceTick;
   private final ReplicaContext.Stopwatch sinceOwnStall;
   private final ReplicaContext.Stopwatch sinceGap;
@@ -74,7 +75,7 @@ public final class FailureDetector {
   private int messageSender = Membership.NO_REPLICA;
   private long silenceNanos;
 
-  FailureDetector(ReplicaContext context, TermState terms, PeerTable peers) {
+  FailureDetector(ReplicaContext context, TermView terms, PeerView peers) {
     this.context = context;
     this.terms = terms;
     this.peers = peers;
@@ -148,10 +149,7 @@ public final class FailureDetector {
         : Membership.NO_REPLICA;
   }
 
-  /**
-   * Returns whether a pre-vote may be asked for or granted. It changes no state, so it need not
-   * wait for the leases to expire, and its round trip adds nothing to an outage.
-   */
+  @Override
   public boolean allowsPreVote() {
     int leader = findLeader();
     return terms.isLeaderSilentFor(PRE_VOTE_TIMEOUT_NANOS)
@@ -161,7 +159,7 @@ public final class FailureDetector {
             || terms.getLeaderSilenceNanos() >= computeSharedAllowanceNanos());
   }
 
-  /** Returns whether every follower that has lost the leader should have reported that by now. */
+  @Override
   public boolean areSuspicionsOverdue() {
     long arrivalNanos =
         SILENCE_TIMEOUT_NANOS
@@ -171,12 +169,12 @@ public final class FailureDetector {
     return terms.getLeaderSilenceNanos() >= Math.max(Timeouts.CONTACT_TIMEOUT_NANOS, arrivalNanos);
   }
 
-  /** Returns whether the data stream of {@code peer} has closed since it was last heard. */
+  @Override
   public boolean hasClosedStream(int peer) {
     return ReplicaSets.contains(closedStreams, peer);
   }
 
-  /** Returns whether {@code peer} is a voter with no sign of a failure, stall or long delay. */
+  @Override
   public boolean isPromptVoter(int peer) {
     return peers.isHealthy(peer)
         && !ReplicaSets.contains(closedStreams | failedConnects, peer)
@@ -184,7 +182,7 @@ public final class FailureDetector {
         && peers.getRoundTripMicros(peer) * 1000L < Timeouts.CONTACT_TIMEOUT_NANOS;
   }
 
-  /** Returns whether {@code peer} is connected, or expected to answer after a stall. */
+  @Override
   public boolean isResponsive(int peer) {
     return peers.isConnected(peer)
         || getAwaitedStallNanos(peer) > 0
@@ -193,9 +191,7 @@ public final class FailureDetector {
             && peers.hasRepliedWithin(peer, computeSharedAllowanceNanos()));
   }
 
-  /**
-   * Returns how long a request may wait for its voter's stall, and its reply for this replica's.
-   */
+  @Override
   public long computeReplyDelayNanos() {
     long longestNanos = 0;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
@@ -204,19 +200,17 @@ public final class FailureDetector {
     return 2 * longestNanos;
   }
 
-  /** Returns whether a stall of this replica has ended within {@code intervalNanos}. */
+  @Override
   public boolean hasStalledWithin(long intervalNanos) {
     return !sinceOwnStall.hasElapsed(intervalNanos);
   }
 
-  /**
-   * Returns {@code timeoutNanos}, plus this replica's last stall if that has ended within that
-   * time. It sent nothing then that a peer could have answered.
-   */
+  @Override
   public long extendTimeout(long timeoutNanos) {
     return timeoutNanos + (hasStalledWithin(timeoutNanos) ? ownStallNanos : 0);
   }
 
+  @Override
   public int getAllowanceMillis() {
     return (int) (allowanceNanos / Timeouts.MILLISECOND);
   }

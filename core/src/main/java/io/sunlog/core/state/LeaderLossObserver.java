@@ -6,9 +6,9 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.DiskWriter;
-import io.sunlog.core.state.durable.TermState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.DiskView;
+import io.sunlog.core.state.durable.TermView;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies, for operators, the end of the last leader's messages. */
@@ -17,9 +17,9 @@ final class LeaderLossObserver {
   private static final long MIN_SILENCE_NANOS = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
 
   private final ReplicaContext context;
-  private final DiskWriter disk;
-  private final TermState terms;
-  private final PeerTable peers;
+  private final DiskView disk;
+  private final TermView terms;
+  private final PeerView peers;
 
   // The evidence since the leader's message with this number.
   private long leaderMessageCount;
@@ -28,7 +28,7 @@ final class LeaderLossObserver {
   private boolean handoffPending;
   private LeaderLoss.@Nullable Cause finalCause;
 
-  LeaderLossObserver(ReplicaContext context, DiskWriter disk, TermState terms, PeerTable peers) {
+  LeaderLossObserver(ReplicaContext context, DiskView disk, TermView terms, PeerView peers) {
     this.context = context;
     this.disk = disk;
     this.terms = terms;

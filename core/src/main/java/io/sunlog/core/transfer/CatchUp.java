@@ -8,7 +8,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +115,7 @@ public final class CatchUp {
    * Proxied writes would otherwise be missing from its change feed.
    */
   public void startIfCutOffFromLeader() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     if (!peers.hasConnectedPeer(this::followsUnreachableLeader)) {
       sinceLeaderConnected.restart();
     } else if (source == Membership.NO_REPLICA

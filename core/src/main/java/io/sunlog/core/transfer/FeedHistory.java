@@ -12,6 +12,7 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -79,6 +80,7 @@ public final class FeedHistory {
       ReplicaContext context,
       LocalState local,
       SnapshotOfferGate offerGate,
+      CommitGuard commitGuard,
       Downloader downloader,
       BooleanSupplier isInSync,
       Supplier<AppliedState> appliedState,
@@ -103,7 +105,7 @@ public final class FeedHistory {
 
     remoteReads = new RemoteFeedReads(peerFeeds, downloader);
     fetcher = new FeedFetcher(context, peerFeeds, downloader);
-    termEndFetcher = new TermEndFetcher(context, local);
+    termEndFetcher = new TermEndFetcher(context, local, commitGuard);
     pins = new FeedPins(context);
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();

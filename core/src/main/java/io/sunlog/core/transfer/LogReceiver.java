@@ -4,7 +4,7 @@ import io.sunlog.core.consensus.replication.Follower;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 
 /** Appends the committed entries of one download to the log. */
 final class LogReceiver {
@@ -30,7 +30,7 @@ final class LogReceiver {
 
   /** Appends the entries that continue the commit index, and returns their size. */
   int appendEntries() {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     int appendedBytes = 0;
     download.seekTo(log.getCommitIndex() + 1);
     while (!follower.isBacklogFull() && download.pollMessage() instanceof Message.LogChunk chunk) {

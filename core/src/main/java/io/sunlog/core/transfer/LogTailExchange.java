@@ -10,8 +10,8 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Observation;
 import java.util.List;
 
@@ -33,8 +33,8 @@ public final class LogTailExchange {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
-  private final PeerTable peers;
+  private final LogView log;
+  private final PeerView peers;
   private final Recovery recovery;
   private final Follower follower;
   private final CatchUp catchUp;
@@ -195,7 +195,7 @@ public final class LogTailExchange {
   }
 
   private void handleChunk(int sender, Message.LogTailChunk chunk) {
-    local.terms().observeTerm(chunk.term());
+
     boolean fetchNeeded = isFetchNeeded();
     if (!(fetchNeeded || (mayContinueResponse(sender) && extendsLog(chunk)))
         || !chunk.lastPosition().isAfter(log.getLastPosition())

@@ -4,7 +4,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.Arrays;
 
 /**
@@ -20,14 +20,14 @@ final class LogTailWindows {
   /** A window doubles if the last response took at most this much longer than a round trip. */
   private static final long MAX_QUEUE_DELAY_NANOS = 250 * Timeouts.MILLISECOND;
 
-  private final PeerTable peers;
+  private final PeerView peers;
   private final int[] windowBytes;
   private final ReplicaContext.Stopwatch[] sinceRequest;
 
   /** For each peer, the least round trip at its requests, which excludes the responses' queue. */
   private final long[] roundTripNanos;
 
-  LogTailWindows(ReplicaContext context, PeerTable peers) {
+  LogTailWindows(ReplicaContext context, PeerView peers) {
     this.peers = peers;
     windowBytes = new int[context.getReplicaCount()];
     roundTripNanos = new long[context.getReplicaCount()];

@@ -6,7 +6,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.Arrays;
 
 /**
@@ -22,10 +22,10 @@ final class RetentionPlanner {
   private static final long STALE_TIMEOUT_NANOS = 300_000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final ReplicaContext.Stopwatch[] staleDurations;
 
-  RetentionPlanner(ReplicaContext context, PeerTable peers) {
+  RetentionPlanner(ReplicaContext context, PeerView peers) {
     this.context = context;
     this.peers = peers;
     staleDurations = new ReplicaContext.Stopwatch[context.getReplicaCount()];

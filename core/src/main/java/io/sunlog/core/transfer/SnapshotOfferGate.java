@@ -1,5 +1,6 @@
 package io.sunlog.core.transfer;
 
+import io.sunlog.core.consensus.replication.Follower;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -7,7 +8,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class SnapshotOfferGate {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final Follower follower;
   private final RevertDetector revertDetector;
   private final LongSupplier appliedIndex;
 
@@ -40,11 +42,13 @@ public final class SnapshotOfferGate {
   public SnapshotOfferGate(
       ReplicaContext context,
       LocalState local,
+      Follower follower,
       RevertDetector revertDetector,
       LongSupplier appliedIndex) {
     this.context = context;
     sinceRequest = context.createStopwatch();
     this.local = local;
+    this.follower = follower;
     this.revertDetector = revertDetector;
     this.appliedIndex = appliedIndex;
     termEnds = new LogPosition[local.metadata().getReplicaCount()];
@@ -78,7 +82,7 @@ public final class SnapshotOfferGate {
       Runnable handler = pendingHandler;
       pendingHandler = null;
       if (revertDetector.admitSnapshot(pendingSnapshot)) {
-        local.log().prepareForSnapshot(pendingSnapshot);
+        follower.prepareForSnapshot(pendingSnapshot);
         handler.run();
       }
     }
@@ -86,7 +90,7 @@ public final class SnapshotOfferGate {
 
   /** Heartbeat replies report the end of the log's last term only. */
   private boolean hasSeveralUncommittedTerms() {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     return log.getCommitIndex() < log.getLastIndex()
         && log.getTerm(log.getCommitIndex() + 1) < log.getLastPosition().term();
   }
@@ -130,9 +134,8 @@ public final class SnapshotOfferGate {
 
   /** A position proves nothing about an entry that a reverted leader may have written again. */
   private void commitCommonPrefix(LogPosition committed) {
-    ReplicatedLog log = local.log();
     if (!revertDetector.mayHaveForkedIn(committed.term())) {
-      log.commitThrough(log.findProvenIndex(committed));
+      follower.commitProvenEntries(committed);
     }
   }
 }

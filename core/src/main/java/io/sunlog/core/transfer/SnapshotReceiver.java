@@ -9,6 +9,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -44,6 +45,7 @@ public final class SnapshotReceiver {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final RevertDetector revertDetector;
   private final StateLoader loader;
   private final Downloader downloader;
   private @Nullable Transfer transfer;
@@ -51,9 +53,14 @@ public final class SnapshotReceiver {
   private long unwrittenBytes;
 
   public SnapshotReceiver(
-      ReplicaContext context, LocalState local, StateLoader loader, Downloader downloader) {
+      ReplicaContext context,
+      LocalState local,
+      RevertDetector revertDetector,
+      StateLoader loader,
+      Downloader downloader) {
     this.context = context;
     this.local = local;
+    this.revertDetector = revertDetector;
     this.loader = loader;
     this.downloader = downloader;
   }
@@ -153,10 +160,7 @@ public final class SnapshotReceiver {
       context.submitDiskRequest(install);
       return;
     }
-    local
-        .metadata()
-        .addSnapshotDigest(
-            new EntryDigest(snapshot.position(), lastEntryDigest), local.log().getCommitIndex());
+    revertDetector.recordSnapshotDigest(new EntryDigest(snapshot.position(), lastEntryDigest));
     local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
   }
 

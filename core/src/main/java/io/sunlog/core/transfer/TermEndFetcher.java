@@ -1,12 +1,12 @@
 package io.sunlog.core.transfer;
 
-import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
+import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.function.IntPredicate;
 
 /**
@@ -19,18 +19,20 @@ final class TermEndFetcher {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final CommitGuard commitGuard;
   private ReplicaContext.Stopwatch sinceRequest;
   private int awaitedPeers = ReplicaSets.EMPTY;
 
-  TermEndFetcher(ReplicaContext context, LocalState local) {
+  TermEndFetcher(ReplicaContext context, LocalState local, CommitGuard commitGuard) {
     this.context = context;
     this.local = local;
+    this.commitGuard = commitGuard;
     sinceRequest = context.createStopwatch();
   }
 
   /** Asks the connected peers that meet {@code condition}, and returns their set. */
   static int requestTermEnds(
-      ReplicaContext context, PeerTable peers, IntPredicate condition, long maxTerm) {
+      ReplicaContext context, PeerView peers, IntPredicate condition, long maxTerm) {
     int recipients = peers.findPeers(peer -> condition.test(peer) && peers.isConnected(peer));
     context.multicastMessage(recipients, new Message.TermEndsRequest(maxTerm));
     return recipients;
@@ -53,11 +55,6 @@ final class TermEndFetcher {
 
   void handleReply(int peer, Message.TermEndsReply reply) {
     awaitedPeers &= ~ReplicaSets.of(peer);
-    for (LogPosition termEnd : reply.termEnds()) {
-      // A recovery may have discarded committed entries of an earlier epoch.
-      if (termEnd.term() >= local.metadata().getEpoch().term()) {
-        local.metadata().adoptTermEnd(termEnd);
-      }
-    }
+    reply.termEnds().forEach(commitGuard::adoptTermEnd);
   }
 }

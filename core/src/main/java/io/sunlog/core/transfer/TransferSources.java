@@ -2,7 +2,7 @@ package io.sunlog.core.transfer;
 
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.state.LocalState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.function.IntPredicate;
 
 /** Selects the peer that serves a background transfer. */
@@ -18,7 +18,7 @@ public final class TransferSources {
    * each follower is much farther.
    */
   public static int findNearestSource(LocalState local, IntPredicate hasData) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     IntPredicate isEligible = peer -> peers.isConnected(peer) && hasData.test(peer);
     int follower = peers.findNearestPeer(isEligible.and(peer -> peer != local.terms().getLeader()));
     int nearest = peers.findNearestPeer(isEligible);

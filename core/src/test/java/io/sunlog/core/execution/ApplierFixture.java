@@ -10,6 +10,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.MutableState;
 import io.sunlog.core.state.context.Effects;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -21,7 +22,11 @@ import java.util.SplittableRandom;
 
 /** The empty log and the applier of a replica that has no peers and no disk. */
 public record ApplierFixture(
-    ReplicaContext context, LocalState local, ReplicatedLog log, Applier applier) {
+    ReplicaContext context,
+    MutableState mutable,
+    LocalState local,
+    ReplicatedLog log,
+    Applier applier) {
   public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
     return createFixture(stateMachine, BatchExecutor.NONE);
   }
@@ -41,12 +46,21 @@ public record ApplierFixture(
         new ReplicaContext(
             options, new SplittableRandom(1), new IgnoredEffects(), new ClockReading(0, 0));
     AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
-    LocalState local = LocalState.recover(context, RecoveredState.EMPTY, state.getPrefix());
+    MutableState mutable = MutableState.recover(context, RecoveredState.EMPTY, state.getPrefix());
+    LocalState local = mutable.createViews();
     return new ApplierFixture(
         context,
+        mutable,
         local,
-        local.log(),
-        new Applier(context, local, state, stateMachine, executor, new Applier.Listener() {}));
+        mutable.log(),
+        new Applier(
+            context,
+            local,
+            mutable.createExecutionWriter(context),
+            state,
+            stateMachine,
+            executor,
+            new Applier.Listener() {}));
   }
 
   private static final class IgnoredEffects implements Effects {

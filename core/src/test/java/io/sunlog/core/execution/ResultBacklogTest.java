@@ -106,7 +106,7 @@ class ResultBacklogTest {
       runUntilIdle(applier);
       assertThat(executedIndexes.size() - writtenCount).isBetween(1, MAX_UNWRITTEN_COUNT);
       writtenCount = executedIndexes.size();
-      fixture.local().disk().getFeed().completeWrites(writtenCount);
+      fixture.mutable().disk().completeFeedWrites(writtenCount);
     }
     runUntilIdle(applier);
   }

@@ -23,7 +23,7 @@ final class DiskVerificationTest {
                   .mapToObj(index -> new Membership.Member("replica-" + index, "region"))
                   .toList()));
   private final DiskVerification verification =
-      new DiskVerification(fixture.context(), fixture.local(), true);
+      new DiskVerification(fixture.context(), fixture.local(), fixture.mutable().metadata(), true);
   private long clockNanos;
 
   @Test

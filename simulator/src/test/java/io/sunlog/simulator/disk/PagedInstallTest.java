@@ -18,11 +18,12 @@ import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
-import io.sunlog.core.state.LocalState;
+import io.sunlog.core.state.MutableState;
 import io.sunlog.core.state.context.Effects;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.context.ReplicaOptions;
+import io.sunlog.core.state.durable.ExecutionWriter;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
@@ -50,7 +51,7 @@ class PagedInstallTest {
     private final StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT);
     private final List<Long> savedIndexes = new ArrayList<>();
     private final StorageFixture storage;
-    private final LocalState local;
+    private final MutableState mutable;
     private final Applier applier;
     private final Snapshotter snapshotter;
 
@@ -65,25 +66,27 @@ class PagedInstallTest {
               this,
               new ClockReading(0, 0));
       AppliedState state = loader.createEmptyState(membership);
-      local = LocalState.recover(context, storage.recovered, state.getPrefix());
-      local.terms().observeTerm(1);
+      mutable = MutableState.recover(context, storage.recovered, state.getPrefix());
+      mutable.terms().observeTerm(1);
+      ExecutionWriter writer = mutable.createExecutionWriter(context);
       applier =
           new Applier(
               context,
-              local,
+              mutable.createViews(),
+              writer,
               state,
               loader.createEmptyStateMachine(),
               BatchExecutor.NONE,
               new Applier.Listener() {});
-      snapshotter = new Snapshotter(context, local, applier, null);
+      snapshotter = new Snapshotter(context, mutable.createViews(), writer, applier, null);
     }
 
     /** The entry at index N creates the event eN. */
     void applyThrough(long lastIndex) {
-      for (long index = local.log().getLastIndex() + 1; index <= lastIndex; index++) {
+      for (long index = mutable.log().getLastIndex() + 1; index <= lastIndex; index++) {
         Command command =
             new Command.CreateEvent("e" + index, List.of(new Section("a", 9, 0)), 0, true);
-        local
+        mutable
             .log()
             .appendReceived(
                 LogEntry.create(
@@ -92,7 +95,7 @@ class PagedInstallTest {
                     0,
                     new Payload.ScheduledCommand(CommandCodec.encodeCommand(command))));
       }
-      local.log().commitThrough(lastIndex);
+      mutable.log().commitThrough(lastIndex);
       applier.applyCommitted();
     }
 
@@ -109,13 +112,13 @@ class PagedInstallTest {
 
     /** As {@link #runDisk}, but stops before the first request that matches {@code condition}. */
     void runDiskUntil(Predicate<DiskRequest> condition) throws IOException {
-      for (local.disk().flush(0);
+      for (mutable.disk().flush(0);
           !requests.isEmpty() && !condition.test(requests.getFirst());
-          local.disk().flush(0)) {
+          mutable.disk().flush(0)) {
         switch (storage.execute(requests.removeFirst())) {
-          case DiskEvent.Written written -> local.disk().completeWrites(written.sequence());
+          case DiskEvent.Written written -> mutable.disk().completeWrites(written.sequence());
           case DiskEvent.FeedAppended appended ->
-              local.disk().getFeed().completeWrites(appended.lastIndex());
+              mutable.disk().completeFeedWrites(appended.lastIndex());
           case DiskEvent.SnapshotSaved saved -> {
             savedIndexes.add(saved.snapshot().position().index());
             snapshotter.completeSave(saved, Set.of(), Long.MAX_VALUE);

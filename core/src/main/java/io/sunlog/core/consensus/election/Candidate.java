@@ -12,12 +12,12 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
-import io.sunlog.core.state.FailureDetector;
+import io.sunlog.core.state.FailureDetectorView;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.TermState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -57,7 +57,7 @@ public final class Candidate {
   private final ReplicaContext context;
   private final LocalState local;
   private final TermState terms;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final Recovery recovery;
   private final Voter voter;
   private final LeaderSuspicion suspicion;
@@ -65,7 +65,7 @@ public final class Candidate {
   private final Consumer<Payload> startLeadership;
   private final ReplicaContext.Stopwatch sinceResend;
   private final ReplicaContext.Stopwatch sinceUnelectable;
-  private final FailureDetector detector;
+  private final FailureDetectorView detector;
   private final ReplicaContext.Stopwatch sinceRecoveryConfirmation;
   private final ReplicaContext.Stopwatch sinceBetterPreVote;
 
@@ -82,6 +82,7 @@ public final class Candidate {
   public Candidate(
       ReplicaContext context,
       LocalState local,
+      TermState terms,
       Recovery recovery,
       Voter voter,
       LeaderSuspicion suspicion,
@@ -89,17 +90,13 @@ public final class Candidate {
       Consumer<Payload> startLeadership) {
     this.context = context;
     this.local = local;
-    this.terms = local.terms();
+    this.terms = terms;
     this.peers = local.peers();
     this.recovery = recovery;
     this.voter = voter;
     this.suspicion = suspicion;
     this.takeover = takeover;
-    this.startLeadership =
-        firstEntry -> {
-          local.elections().recordWin(firstEntry);
-          startLeadership.accept(firstEntry);
-        };
+    this.startLeadership = startLeadership;
     sinceResend = context.createStopwatch();
     sinceUnelectable = context.startStopwatch();
     detector = local.detector();

@@ -12,7 +12,7 @@ import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
@@ -120,7 +120,7 @@ public final class DisasterRecovery {
   private boolean isRecoveryEntryReplicated(long index) {
     long lastIndex = Math.max(index, local.log().getBase().index());
     IndexSet entries = IndexSet.ofRange(index, lastIndex);
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int holderCount =
         peers.countConnectedPeers(
             heartbeat ->

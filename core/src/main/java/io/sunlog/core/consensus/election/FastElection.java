@@ -12,7 +12,7 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.TermState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +53,7 @@ public final class FastElection {
   public FastElection(
       ReplicaContext context,
       LocalState local,
+      TermState terms,
       Recovery recovery,
       RecoveryTakeover takeover,
       LeaderSuspicion suspicion,
@@ -60,7 +61,7 @@ public final class FastElection {
       Candidate candidate) {
     this.context = context;
     this.local = local;
-    this.terms = local.terms();
+    this.terms = terms;
     this.recovery = recovery;
     this.takeover = takeover;
     this.suspicion = suspicion;
@@ -129,7 +130,7 @@ public final class FastElection {
     if (failed == null || !isUndecided(failed) || ledTerm != failed.term() - 1) {
       return false;
     }
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int refusers = peers.findPeers(peer -> hasLaterEntry(peer, failed));
     int voterCount =
         peers.countPeers(peer -> peers.isHealthy(peer) && !ReplicaSets.contains(refusers, peer));

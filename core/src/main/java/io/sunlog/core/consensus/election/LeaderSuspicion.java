@@ -10,7 +10,7 @@ import io.sunlog.core.state.FailureDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.TermState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /** Suspects the leader if that seems to have failed, and finds the replicas that agree. */
@@ -21,37 +21,23 @@ public final class LeaderSuspicion {
   private final ReplicaContext context;
   private final LocalState local;
   private final TermState terms;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final FailureDetector detector;
   private final Recovery recovery;
   private long lastSuspicionTerm = -1;
 
-  public LeaderSuspicion(ReplicaContext context, LocalState local, Recovery recovery) {
+  public LeaderSuspicion(
+      ReplicaContext context,
+      LocalState local,
+      TermState terms,
+      FailureDetector detector,
+      Recovery recovery) {
     this.context = context;
     this.local = local;
-    this.terms = local.terms();
+    this.terms = terms;
     this.peers = local.peers();
-    this.detector = local.detector();
+    this.detector = detector;
     this.recovery = recovery;
-  }
-
-  /**
-   * Counts a part of a message from {@code sender} as a leader's message, and returns true, if its
-   * heartbeat says that it still leads. On a slow link one entry can take longer than every
-   * timeout.
-   */
-  public boolean recordPartialMessage(int sender) {
-    boolean leading =
-        sender == terms.getLeader()
-            && peers.isConnected(
-                sender,
-                heartbeat ->
-                    heartbeat.term() == terms.getTerm()
-                        && heartbeat.monitoring().leader() == sender);
-    if (leading) {
-      terms.recordLeaderMessage();
-    }
-    return leading;
   }
 
   /** Returns whether a fast ballot for the next term may rest on this replica's suspicion. */

@@ -1,6 +1,5 @@
 package io.sunlog.core.consensus.election;
 
-import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.FastBallot;
 import io.sunlog.core.model.message.Message;
@@ -8,12 +7,12 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RecoveryTakeover;
-import io.sunlog.core.state.FailureDetector;
+import io.sunlog.core.state.FailureDetectorView;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.DiskWriter;
-import io.sunlog.core.state.durable.Metadata;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.DiskView;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.MetadataView;
 import io.sunlog.core.state.durable.TermState;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,10 @@ public final class Voter {
 
   private final ReplicaContext context;
   private final TermState terms;
-  private final FailureDetector detector;
-  private final ReplicatedLog log;
-  private final Metadata metadata;
-  private final DiskWriter disk;
+  private final FailureDetectorView detector;
+  private final LogView log;
+  private final MetadataView metadata;
+  private final DiskView disk;
   private final Recovery recovery;
   private final RecoveryTakeover takeover;
   private final ReplicaContext.Stopwatch sinceElectionStart;
@@ -45,9 +44,13 @@ public final class Voter {
   private @Nullable DeferredRequest deferred;
 
   public Voter(
-      ReplicaContext context, LocalState local, Recovery recovery, RecoveryTakeover takeover) {
+      ReplicaContext context,
+      LocalState local,
+      TermState terms,
+      Recovery recovery,
+      RecoveryTakeover takeover) {
     this.context = context;
-    this.terms = local.terms();
+    this.terms = terms;
     this.detector = local.detector();
     this.log = local.log();
     this.metadata = local.metadata();
@@ -133,7 +136,7 @@ public final class Voter {
     observeElectionStart();
     sinceElectionStart.restart();
     if (!request.bootIds().isEmpty()) {
-      metadata.recordUnanimousVote(Epoch.deriveId(request.term(), request.bootIds()));
+      recovery.getEpochGuard().recordUnanimousVote(request);
     }
     if (request.recovery()) {
       recovery.observeRecoveryVote(request.lastPosition());

@@ -10,7 +10,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.tuning.TuningPolicy;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
@@ -35,7 +35,7 @@ public final class Administrator {
   private record PolicyRead(long probeRound, long index, Consumer<Outcome> callback) {}
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Applier applier;
   private final LeaderRole leaderRole;
   private final Tuner tuner;
@@ -50,11 +50,7 @@ public final class Administrator {
   private boolean settingsAppended;
 
   public Administrator(
-      ReplicaContext context,
-      ReplicatedLog log,
-      Applier applier,
-      LeaderRole leaderRole,
-      Tuner tuner) {
+      ReplicaContext context, LogView log, Applier applier, LeaderRole leaderRole, Tuner tuner) {
     this.context = context;
     this.log = log;
     this.applier = applier;

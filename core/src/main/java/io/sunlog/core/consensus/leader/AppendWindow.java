@@ -9,7 +9,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.context.WorkLimit;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,7 @@ final class AppendWindow {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Applier applier;
   private final WorkLimit commitLimit;
   private final WorkLimit executionLimit;

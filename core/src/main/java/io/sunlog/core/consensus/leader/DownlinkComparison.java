@@ -7,7 +7,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +87,7 @@ final class DownlinkComparison {
   }
 
   private void startProbeIfDue(int lateSenders) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int sender =
         peers.findNearestPeer(
             peer ->

@@ -2,7 +2,7 @@ package io.sunlog.core.consensus.leader;
 
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 
 /**
  * A condition under which a leader should be replaced, whatever the controller and the pins say.
@@ -34,7 +34,7 @@ record Impairment(
    * Returns the nearest of the best peers in the set {@code eligible}, or no replica. One in the
    * set {@code excludedLeaders} is chosen only if no other is acceptable.
    */
-  int selectSuccessor(PeerTable peers, int eligible, int excludedLeaders) {
+  int selectSuccessor(PeerView peers, int eligible, int excludedLeaders) {
     int permitted = eligible & ~excludedLeaders;
     int[] tiers = {
       permitted & preferredSuccessors,

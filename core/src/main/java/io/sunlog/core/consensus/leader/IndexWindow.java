@@ -1,11 +1,12 @@
 package io.sunlog.core.consensus.leader;
 
+import io.sunlog.core.consensus.replication.Replicator;
 import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 
 /**
  * Keeps two leaders from appending commands at one index, even uncommitted ones. An id that is
@@ -31,7 +32,8 @@ final class IndexWindow {
 
   private static final long SHRINK_INTERVAL_NANOS = 60_000 * Timeouts.MILLISECOND;
 
-  private final ReplicatedLog log;
+  private final LogView log;
+  private final Replicator replicator;
   private final long term;
   private final ReplicaContext.Stopwatch sincePeakReset;
 
@@ -51,9 +53,10 @@ final class IndexWindow {
   private long lastPaddingIndex;
   private long peakDemand;
 
-  IndexWindow(ReplicaContext context, ReplicatedLog log, AppliedState state, long term) {
+  IndexWindow(ReplicaContext context, LogView log, AppliedState state, Replicator replicator) {
     this.log = log;
-    this.term = term;
+    this.replicator = replicator;
+    term = replicator.getTerm();
     precedingTerm = log.getLastPosition().term();
     sincePeakReset = context.startStopwatch();
     loggedSize = state.getIndexWindowSize();
@@ -85,7 +88,7 @@ final class IndexWindow {
     int windowCount = 1 + 2 * Math.clamp(termDistance - 1, 0, MAX_EARLY_TERM_DISTANCE);
     for (int remaining = windowCount * maxInheritedSize; remaining > 0; ) {
       int count = Math.min(remaining, Payload.Padding.MAX_INDEX_COUNT);
-      lastPaddingIndex = log.appendNew(term, new Payload.Padding(count));
+      lastPaddingIndex = replicator.appendEntry(new Payload.Padding(count));
       remaining -= count;
     }
     return lastPaddingIndex;
@@ -119,7 +122,7 @@ final class IndexWindow {
       if (size != loggedSize) {
         minUncommittedSize = Math.min(loggedSize, size);
         loggedSize = size;
-        loggedIndex = log.appendNew(term, new Payload.WindowSize(size));
+        loggedIndex = replicator.appendEntry(new Payload.WindowSize(size));
       }
     }
   }

@@ -8,11 +8,11 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Bootstrap;
 import io.sunlog.core.recovery.CommitWitnesses;
-import io.sunlog.core.state.FailureDetector;
+import io.sunlog.core.state.FailureDetectorView;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.state.peer.SlowReplicas;
 import io.sunlog.core.tuning.Observation;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +28,13 @@ final class LeaderHealth {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final SlowReplicas slowReplicas;
+  private final LogView log;
   private final Applier applier;
   private final Replicator replicator;
   private final RejoinWait rejoinWait;
   private final LinkHealth links;
-  private final FailureDetector detector;
+  private final FailureDetectorView detector;
   private final ReplicaContext.Stopwatch sinceCommitProgress;
   private final ReplicaContext.Stopwatch sinceCommit;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -49,11 +50,13 @@ final class LeaderHealth {
   LeaderHealth(
       ReplicaContext context,
       LocalState local,
+      SlowReplicas slowReplicas,
       Applier applier,
       Replicator replicator,
       Payload firstEntry) {
     this.context = context;
     this.local = local;
+    this.slowReplicas = slowReplicas;
     this.log = local.log();
     this.applier = applier;
     this.replicator = replicator;
@@ -100,7 +103,7 @@ final class LeaderHealth {
 
   /** This leader, and the peers that have failed a probe, leave the next election to others. */
   private Impairment reportSlowLinks() {
-    local.slowReplicas().recordLinkBacklog();
+    slowReplicas.recordLinkBacklog();
     context.multicastMessage(links.getSlowSenders(), new Message.LinkProbeFailure());
     return new Impairment(
         "slow leader",
@@ -112,7 +115,6 @@ final class LeaderHealth {
 
   /** If the faster neighbors are excluded from leading, they only show that this leader is slow. */
   private @Nullable Impairment findSlowness() {
-    SlowReplicas slowReplicas = local.slowReplicas();
     int faster = slowReplicas.findSuccessors(context.getSelf());
     if (faster == ReplicaSets.EMPTY) {
       return null;
@@ -168,7 +170,7 @@ final class LeaderHealth {
 
   /** Returns whether a replication quorum replies in time, but too few other replicas do. */
   private boolean lacksOnlyWitnesses() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     // The predecessor's last heartbeat can be from before it lost its own witnesses.
     return hasLostWitnesses(CommitWitnesses.WINDOW_NANOS)
         && sinceStart.hasElapsed(2 * Timeouts.HEARTBEAT_INTERVAL_NANOS)
@@ -182,7 +184,7 @@ final class LeaderHealth {
   /** Witnesses that reply late, or whose disks are slow, only delay commits. */
   private boolean hasLostWitnesses(long timeoutNanos) {
     CommitWitnesses witnesses = replicator.getWitnesses();
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return witnesses.getAgeNanos() >= detector.extendTimeout(timeoutNanos)
         && 1 + peers.countPeers(peer -> peers.getRoundTripMicros(peer) != Observation.UNREACHABLE)
             < witnesses.getQuorum();
@@ -209,7 +211,7 @@ final class LeaderHealth {
    * Returns whether only a peer reaches an election quorum, and so has followers to choose from.
    */
   private boolean hasBetterConnectedPeer() {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return !peers.hasHealthyElectionQuorum()
         && peers.hasConnectedPeer(Message.Heartbeat::electable);
   }
@@ -239,7 +241,7 @@ final class LeaderHealth {
    */
   boolean isBootstrapComplete() {
     int electionQuorum = context.getMembership().getElectionQuorum();
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     bootstrapComplete =
         bootstrapComplete
             || Bootstrap.hasOwnClientEntries(log)

@@ -16,8 +16,10 @@ import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.state.durable.TermState;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
+import io.sunlog.core.state.peer.SlowReplicas;
 import io.sunlog.core.tuning.Plan;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -35,6 +37,8 @@ public final class LeaderRole {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final ReplicatedLog log;
+  private final SlowReplicas slowReplicas;
   private final TermState terms;
   private final Recovery recovery;
   private final Applier applier;
@@ -55,6 +59,9 @@ public final class LeaderRole {
   public LeaderRole(
       ReplicaContext context,
       LocalState local,
+      ReplicatedLog log,
+      TermState terms,
+      SlowReplicas slowReplicas,
       Recovery recovery,
       Applier applier,
       Snapshotter snapshotter,
@@ -62,14 +69,16 @@ public final class LeaderRole {
       LeaseHolder holder) {
     this.context = context;
     this.local = local;
-    this.terms = local.terms();
+    this.log = log;
+    this.slowReplicas = slowReplicas;
+    this.terms = terms;
     this.recovery = recovery;
     this.applier = applier;
     this.snapshotter = snapshotter;
     this.tuner = tuner;
     this.holder = holder;
     handoff = new Handoff(context, local);
-    local.log().addListener(handoff);
+    log.addListener(handoff);
     proposals = new ProposalRouter(context, local, holder, applier);
     window = new AppendWindow(context, local, applier);
     sinceHandoff = context.createStopwatch();
@@ -122,7 +131,7 @@ public final class LeaderRole {
           leadership.getHealth().getLinks().recordReceipt(receipt.recipient(), receipt.probeId());
         }
       }
-      case Message.LinkProbeFailure _ -> local.slowReplicas().recordLinkBacklog();
+      case Message.LinkProbeFailure _ -> slowReplicas.recordLinkBacklog();
     }
   }
 
@@ -157,8 +166,7 @@ public final class LeaderRole {
     if (recovery.isVoter() && handoff.isAddressedToThisStart()) {
       startLeadership(new Payload.NoOp(context.getSelf()));
       tuner.startLeadership(true);
-      context.reportEvent(
-          ProtocolEvent.HANDOFF_COMPLETED, "at index " + local.log().getLastIndex());
+      context.reportEvent(ProtocolEvent.HANDOFF_COMPLETED, "at index " + log.getLastIndex());
     }
   }
 
@@ -172,8 +180,7 @@ public final class LeaderRole {
       return true;
     }
     if (append.takeoverIndex() < replicator.getTakeoverIndex()) {
-      // This log contains the predecessor's, whose commits answer the writes that are in flight.
-      local.log().commitThrough(Math.min(append.commitIndex(), replicator.getTakeoverIndex() - 1));
+      replicator.commitForPredecessor(append.commitIndex());
       return false;
     }
     if (replicator.isLeading()) {
@@ -197,6 +204,10 @@ public final class LeaderRole {
 
   /** Call this before the reply to the first heartbeat with another boot id of {@code peer}. */
   public void recordNewStart(int peer) {
+    if (peer == terms.getLeader()) {
+      // Leadership ends with the process, so this replica must not report that it serves.
+      terms.forgetLeader();
+    }
     if (leadership != null) {
       leadership.getReplicator().recordNewStart(peer);
     }
@@ -297,9 +308,12 @@ public final class LeaderRole {
   }
 
   private void startLeadership(Payload firstEntry) {
-    Replicator replicator = new Replicator(context, local, recovery, snapshotter);
-    leadership = new Leadership(context, local, applier, replicator, holder, window, firstEntry);
-    local.log().discardInheritedGain();
+    Replicator replicator = new Replicator(context, local, log, terms, recovery, snapshotter);
+    LeaderHealth health =
+        new LeaderHealth(context, local, slowReplicas, applier, replicator, firstEntry);
+    leadership =
+        new Leadership(context, local, applier, replicator, holder, window, health, firstEntry);
+    log.discardInheritedGain();
     recovery.getOwnEntries().recordTakeover(replicator.getTakeoverIndex());
     terms.observeLeader(context.getSelf(), replicator.getTakeoverIndex());
     terms.recordLeaderMessage();
@@ -344,7 +358,7 @@ public final class LeaderRole {
     if (impairment == null) {
       return false;
     }
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int target =
         impairment.selectSuccessor(
             peers, peers.findPeers(isEligible), applier.getPolicy().excludedLeaders());
@@ -359,7 +373,7 @@ public final class LeaderRole {
 
   /** Steps down so that another replica is elected, although this one has the longest log. */
   private void resignLeadership(Leadership active, String reason) {
-    local.slowReplicas().recordStepDown();
+    slowReplicas.recordStepDown();
     stepDown(active.getReplicator(), reason);
     if (active.getHealth().getLinks().delaysElection()) {
       // Heartbeats carry the term past the queued appends, which the followers then ignore.
@@ -378,7 +392,7 @@ public final class LeaderRole {
         && !active.getGrantor().delaysHandoff()) {
       handOff(active.getReplicator(), plan.leader(), "the controller chose it");
     } else {
-      PeerTable peers = local.peers();
+      PeerView peers = local.peers();
       // A quorum that needs a lagging follower would block all commits until it has caught up.
       int caughtUpCount =
           peers.countPeers(

@@ -1,7 +1,5 @@
 package io.sunlog.core.consensus.leader;
 
-import static io.sunlog.core.model.support.Invariants.checkInvariant;
-
 import io.sunlog.core.admin.ReportedVersions;
 import io.sunlog.core.consensus.lease.Grantor;
 import io.sunlog.core.consensus.lease.LeaseHolder;
@@ -17,7 +15,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,7 +34,7 @@ final class Leadership {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Applier applier;
   private final Replicator replicator;
   private final QuorumChanger quorumChanger;
@@ -78,6 +76,7 @@ final class Leadership {
       Replicator replicator,
       LeaseHolder holder,
       AppendWindow window,
+      LeaderHealth health,
       Payload firstEntry) {
     this.context = context;
     this.local = local;
@@ -89,7 +88,7 @@ final class Leadership {
     appendedBatches = new AppendedBatches(context.getReplicaCount());
     this.window = window;
     window.startLeadership();
-    health = new LeaderHealth(context, local, applier, replicator, firstEntry);
+    this.health = health;
     sinceScheduling = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(
@@ -98,16 +97,16 @@ final class Leadership {
             firstEntry instanceof Payload.RejoinAll
                 ? context.startStopwatch()
                 : context.createStopwatch());
-    indexWindow = new IndexWindow(context, log, applier.getState(), replicator.getTerm());
+    indexWindow = new IndexWindow(context, log, applier.getState(), replicator);
     boolean startsTerm = log.getLastPosition().term() < replicator.getTerm();
-    lastScheduledIndex = log.appendNew(replicator.getTerm(), firstEntry);
+    lastScheduledIndex = replicator.appendEntry(firstEntry);
     // No command precedes a bootstrap's leader, or a recovery's in its index range.
     if (startsTerm && !(firstEntry instanceof Payload.RejoinAll)) {
       lastScheduledIndex = indexWindow.appendPadding();
     }
     if (local.metadata().getEpoch().hasAnonymousOrigin()
         && applier.getState().getConfirmedDigest() == Digests.NONE) {
-      lastScheduledIndex = log.appendNew(replicator.getTerm(), new Payload.StateCheck());
+      lastScheduledIndex = replicator.appendEntry(new Payload.StateCheck());
     }
     // A term's first commit includes all its padding, also if a handoff precedes that commit.
     if (log.getTerm(log.getCommitIndex()) < replicator.getTerm()) {
@@ -148,8 +147,7 @@ final class Leadership {
   }
 
   long appendEntry(Payload payload) {
-    checkInvariant(replicator.isLeading(), "an entry follows the leader's handoff entry");
-    long index = log.appendNew(replicator.getTerm(), payload);
+    long index = replicator.appendEntry(payload);
     quorumChanger.observeEntry(index, payload);
     return index;
   }
@@ -180,7 +178,7 @@ final class Leadership {
   }
 
   private void appendWholeBatch(CommandBatch batch, @Nullable IntentId intent) {
-    long lastIndex = log.appendBatch(replicator.getTerm(), batch, intent);
+    long lastIndex = replicator.appendBatch(batch, intent);
     appendedBatches.addBatch(batch);
     if (batch.isScheduled()) {
       lastScheduledIndex = lastIndex;
@@ -195,7 +193,6 @@ final class Leadership {
    * queue} if any remain. The batch of an {@code intent} is not divided.
    */
   void appendAdmittedCommands(Proposal proposal, @Nullable IntentId intent, ProposalQueue queue) {
-    checkInvariant(replicator.isLeading(), "a batch follows the leader's handoff entry");
     CommandBatch batch = proposal.batch();
     boolean divisible = intent == null && !batch.isScheduled();
     int count =
@@ -206,7 +203,7 @@ final class Leadership {
       appendWholeBatch(batch, intent);
     } else {
       BatchSlicer.Slice slice = slicer.takeSlice(batch, count);
-      log.appendBatch(replicator.getTerm(), slice.commands(), null);
+      replicator.appendBatch(slice.commands(), null);
       if (slice.last()) {
         appendedBatches.addBatch(batch);
       } else {
@@ -295,7 +292,7 @@ final class Leadership {
     Payload.ClusterVersion next = versions.computeNextVersion(loggedVersion);
     if (!loggedVersion.includesVersion(next)) {
       loggedVersion = next;
-      long index = log.appendNew(replicator.getTerm(), next);
+      long index = replicator.appendEntry(next);
       context.reportEvent(ProtocolEvent.CLUSTER_VERSION_APPENDED, next + " at index " + index);
     }
   }

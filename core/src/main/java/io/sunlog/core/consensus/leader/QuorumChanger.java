@@ -11,7 +11,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.tuning.TuningPolicy.Setting;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Moves a leader's quorum sizes toward a target, one safe configuration entry at a time. */
 public final class QuorumChanger {
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Replicator replicator;
   private final Applier applier;
   private @Nullable QuorumConfiguration target;
@@ -32,7 +32,7 @@ public final class QuorumChanger {
   private int requestedMinimum;
 
   public QuorumChanger(
-      ReplicaContext context, ReplicatedLog log, Replicator replicator, Applier applier) {
+      ReplicaContext context, LogView log, Replicator replicator, Applier applier) {
     this.context = context;
     this.log = log;
     this.replicator = replicator;
@@ -113,7 +113,7 @@ public final class QuorumChanger {
     checkInvariant(
         present.crossIntersects(next, context.getReplicaCount()),
         "consecutive configurations do not intersect");
-    long index = log.appendNew(replicator.getTerm(), new Payload.Configuration(next));
+    long index = replicator.appendEntry(new Payload.Configuration(next));
     context.reportEvent(
         ProtocolEvent.QUORUM_CHANGE_APPENDED,
         "w=" + next.replicationQuorum() + " r=" + next.readQuorum() + " at index " + index);

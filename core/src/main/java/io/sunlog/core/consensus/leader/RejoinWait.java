@@ -7,7 +7,7 @@ import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.List;
 
 /**
@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class RejoinWait {
   private final LocalState local;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final Replicator replicator;
   private final ReplicaContext.Stopwatch sinceRejoinsPending;
 

@@ -7,7 +7,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +100,7 @@ final class UplinkComparison {
   }
 
   private void startProbe(long ageNanos) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int unprobed = peers.findPeers(peers::isHealthy) & ~probedSenders;
     int sender =
         peers.findNearestPeer(

@@ -312,7 +312,7 @@ public final class Grantor {
             .limit(Grant.MAX_SCOPE_COUNT)
             .toArray();
     if (scopes.length > 0) {
-      long index = local.log().appendNew(replicator.getTerm(), createEntry(request, scopes));
+      long index = replicator.appendEntry(createEntry(request, scopes));
       context.reportEvent(
           ProtocolEvent.GRANT_APPENDED,
           scopes.length + " scopes to " + context.getReplicaId(holder) + " at index " + index);
@@ -375,7 +375,7 @@ public final class Grantor {
     if (inactiveGrants
         .computeIfAbsent(grant.getIndex(), _ -> context.startStopwatch())
         .hasElapsed(roundTripNanos + ACTIVATION_SLACK_NANOS)) {
-      local.log().appendNew(replicator.getTerm(), new Payload.ActivateGrant(grant.getIndex()));
+      replicator.appendEntry(new Payload.ActivateGrant(grant.getIndex()));
     }
   }
 
@@ -429,7 +429,7 @@ public final class Grantor {
   private void appendRevocation(Grant grant, ProtocolEvent event) {
     revocations.remove(grant.getIndex());
     inactiveGrants.remove(grant.getIndex());
-    local.log().appendNew(replicator.getTerm(), new Payload.RevokeGrant(grant.getIndex()));
+    replicator.appendEntry(new Payload.RevokeGrant(grant.getIndex()));
     context.reportEvent(
         event, "of " + context.getReplicaId(grant.getHolder()) + " from index " + grant.getIndex());
   }

@@ -3,7 +3,7 @@ package io.sunlog.core.consensus.lease;
 import io.sunlog.core.model.clock.ReplicaTime;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Observation;
 
 /** Derives the duration of a replica's promises and renewals. See journal/fast-election.md. */
@@ -21,7 +21,7 @@ public final class LeaseDuration {
    * Returns the duration for the peers that depend on this replica. Any peer may need the renewals
    * of a replica that is {@code leading}, but each needs only its nearest majority's promises.
    */
-  public static long computeNanos(ReplicaContext context, PeerTable peers, boolean leading) {
+  public static long computeNanos(ReplicaContext context, PeerView peers, boolean leading) {
     int dependentPeers =
         peers.findPeers(
             peer ->
@@ -50,7 +50,7 @@ public final class LeaseDuration {
    * replica.
    */
   private static boolean hasNearerMajority(
-      ReplicaContext context, PeerTable peers, int[] roundTripMicros) {
+      ReplicaContext context, PeerView peers, int[] roundTripMicros) {
     int ownMicros = roundTripMicros[context.getSelf()];
     int nearerCount =
         peers.countPeers(

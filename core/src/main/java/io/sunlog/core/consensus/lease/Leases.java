@@ -7,7 +7,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.durable.TermView;
 import io.sunlog.core.tuning.LeaseMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ public final class Leases {
   }
 
   private final ReplicaContext context;
-  private final TermState terms;
+  private final TermView terms;
   private final Recovery recovery;
   private final @Nullable Promise[] withheldVotes;
 
@@ -47,7 +47,7 @@ public final class Leases {
   private @Nullable Promise renewal;
   private long[] renewedGrants = {};
 
-  public Leases(ReplicaContext context, TermState terms, Recovery recovery) {
+  public Leases(ReplicaContext context, TermView terms, Recovery recovery) {
     this.context = context;
     this.terms = terms;
     this.recovery = recovery;

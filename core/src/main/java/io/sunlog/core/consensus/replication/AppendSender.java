@@ -10,8 +10,8 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.peer.PeerView;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -31,7 +31,7 @@ final class AppendSender {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Pacing pacing;
   private final CommitOfferer offerer;
   private final List<FollowerProgress> followers;
@@ -167,7 +167,7 @@ final class AppendSender {
   }
 
   private int findNearestFollowers(int count) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     return peers.findNearestPeers(count, peers::isHealthy);
   }
 

@@ -7,7 +7,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.OwnEntries;
 import io.sunlog.core.state.LocalState;
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 import java.util.List;
 
 /**
@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class CommitOfferer {
   private final LocalState local;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Pacing pacing;
   private final OwnEntries ownEntries;
   private final List<FollowerProgress> followers;

@@ -35,10 +35,10 @@ final class ConditionalCommitter {
   }
 
   /**
-   * Commits the offered entries up to {@code durableIndex}, through which the log must be fsynced
-   * and match that of the current term.
+   * Returns the last offered index that this replica may commit, or 0. Through {@code
+   * durableIndex}, the log must be fsynced and match that of the current term.
    */
-  void commitOfferedEntries(long durableIndex) {
+  long findCommittableIndex(long durableIndex) {
     long index = Math.min(offer.index(), durableIndex);
     if (index > local.log().getCommitIndex()
         && offer.isAddressedTo(context.getSelf())
@@ -50,9 +50,9 @@ final class ConditionalCommitter {
         // entries.
         && local.peers().hasConfirmedStart(leader, leaderBootId)
         && local.peers().hasConfirmedStart(offer.follower(), offer.followerBootId())) {
-      local.log().commitThrough(index);
-      local.terms().observeCommitIndex(index);
+      return index;
     }
+    return 0;
   }
 
   void updateInterval() {

@@ -13,7 +13,7 @@ import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.recovery.RevertDetector;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.DiskWriter;
+import io.sunlog.core.state.durable.DiskView;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.state.durable.TermState;
 import java.util.List;
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 public final class Follower {
   private final ReplicaContext context;
   private final ReplicatedLog log;
-  private final DiskWriter disk;
+  private final DiskView disk;
   private final TermState terms;
   private final Recovery recovery;
   private final RevertDetector revertDetector;
@@ -55,13 +55,15 @@ public final class Follower {
   public Follower(
       ReplicaContext context,
       LocalState local,
+      ReplicatedLog log,
+      TermState terms,
       Recovery recovery,
       RevertDetector revertDetector,
       Applier applier) {
     this.context = context;
-    this.log = local.log();
+    this.log = log;
     this.disk = local.disk();
-    this.terms = local.terms();
+    this.terms = terms;
     this.recovery = recovery;
     this.revertDetector = revertDetector;
     this.applier = applier;
@@ -114,9 +116,23 @@ public final class Follower {
     }
   }
 
-  /** Makes the next flush repeat the acknowledgement to {@code leader}. */
-  public void requestReply(int leader) {
-    pendingReplyRecipients |= ReplicaSets.of(leader);
+  /**
+   * Counts a part of a message from {@code sender} as a leader's message, and repeats the
+   * acknowledgement, if its heartbeat says that it still leads. On a slow link one entry can take
+   * longer than every timeout.
+   */
+  public void recordPartialMessage(int sender) {
+    if (sender == terms.getLeader()
+        && local
+            .peers()
+            .isConnected(
+                sender,
+                heartbeat ->
+                    heartbeat.term() == terms.getTerm()
+                        && heartbeat.monitoring().leader() == sender)) {
+      terms.recordLeaderMessage();
+      pendingReplyRecipients |= ReplicaSets.of(sender);
+    }
   }
 
   /** Passes {@code append} on to the neighbors that it names. */
@@ -167,6 +183,16 @@ public final class Follower {
     }
   }
 
+  /** Commits the entries that {@code committed}, a position of a peer's log, proves to be so. */
+  public void commitProvenEntries(LogPosition committed) {
+    log.commitThrough(log.findProvenIndex(committed));
+  }
+
+  /** See {@link ReplicatedLog#prepareForSnapshot}. */
+  public void prepareForSnapshot(LogPosition position) {
+    log.prepareForSnapshot(position);
+  }
+
   /** Returns whether the entries that await an fsync or their execution fill their memory bound. */
   public boolean isBacklogFull() {
     return disk.isBacklogFull() || applier.isBacklogFull();
@@ -191,7 +217,11 @@ public final class Follower {
   /** Commits the entries for which this replica's fsync completes the leader's offer. */
   public void commitOfferedEntries() {
     if (matchedTerm == terms.getTerm()) {
-      committer.commitOfferedEntries(getMatchedDurableIndex());
+      long index = committer.findCommittableIndex(getMatchedDurableIndex());
+      if (index > 0) {
+        log.commitThrough(index);
+        terms.observeCommitIndex(index);
+      }
     }
   }
 

@@ -9,7 +9,7 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogListener;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for both sides of a handoff. */
@@ -28,7 +28,7 @@ public final class Handoff implements LogListener {
 
   /** Returns why {@code target} must not be handed the leadership now, or null if it may. */
   public @Nullable String findRefusalReason(Replicator replicator, int target) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     if (!peers.isConnected(target)) {
       return "is not connected to the leader";
     }
@@ -50,13 +50,7 @@ public final class Handoff implements LogListener {
 
   /** Appends the leader's last entry. Requests then follow that entry to {@code target}. */
   public void appendHandoff(Replicator replicator, int target, String reason) {
-    long index =
-        local
-            .log()
-            .appendNew(
-                replicator.getTerm(), new Payload.Handoff(target, local.peers().getBootId(target)));
-    replicator.stopLeading();
-    local.terms().observeLeader(target, index + 1);
+    long index = replicator.appendHandoff(target);
     context.reportEvent(
         ProtocolEvent.HANDOFF_STARTED,
         "to " + context.getReplicaId(target) + " at index " + index + ", as " + reason);

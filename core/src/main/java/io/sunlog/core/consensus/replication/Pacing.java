@@ -9,8 +9,8 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.ReplicatedLog;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Observation;
 import java.util.Arrays;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class Pacing {
    * trips show that no commit waits for this follower, even after one other has failed.
    */
   static long computeFollowerWriteIntervalNanos(ReplicaContext context, LocalState local) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     int leader = local.terms().getLeader();
     Message.Heartbeat heartbeat =
         leader == Membership.NO_REPLICA ? null : peers.getLastHeartbeat(leader);
@@ -123,7 +123,7 @@ public final class Pacing {
 
   /** Returns the interval between this gateway's proposals to {@code peer}. */
   public static long computeProposalIntervalNanos(
-      ReplicaContext context, PeerTable peers, int peer) {
+      ReplicaContext context, PeerView peers, int peer) {
     return computeGatewayIntervalNanos(
         peers, context.getSelf(), peers.getRoundTripMicros(peer) * 1000L);
   }
@@ -134,7 +134,7 @@ public final class Pacing {
    * requests gain from them.
    */
   private static long computeGatewayIntervalNanos(
-      PeerTable peers, int gateway, long roundTripNanos) {
+      PeerView peers, int gateway, long roundTripNanos) {
     long shareNanos =
         (long) (FULL_SHARE_INTERVAL_NANOS / peers.getRequestRates().computeShare(gateway));
     long loadNanos = 2 * peers.getRequestRates().computeLoadIntervalNanos(gateway);
@@ -148,7 +148,7 @@ public final class Pacing {
    * Returns the interval between the fsyncs of the two replicas that {@code offer} counts. Like a
    * gateway's own, it is inversely proportional to the share of the busiest gateway.
    */
-  static long computeOfferIntervalNanos(PeerTable peers, CommitOffer offer) {
+  static long computeOfferIntervalNanos(PeerView peers, CommitOffer offer) {
     return offer.gateways() == ReplicaSets.EMPTY
         ? Long.MAX_VALUE
         : Math.max(
@@ -165,7 +165,7 @@ public final class Pacing {
 
   /** Notes the gateways of the entries that were appended or committed since the last call. */
   void observeLog() {
-    ReplicatedLog log = local.log();
+    LogView log = local.log();
     urgentEntryAppended = false;
     for (LogEntry entry : getEntriesAfter(observedLastIndex, log.getLastIndex())) {
       int gateway = findGateway(entry);
@@ -220,7 +220,7 @@ public final class Pacing {
 
   /** Commits do not wait for a follower for which {@code keepsUp} is false. */
   void updateIntervals(IntPredicate keepsUp, CommitOffer offer) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     long decidingNanos =
         peers.getLongestRoundTripNanos(
             peers.findNearestPeers(
@@ -253,7 +253,7 @@ public final class Pacing {
    * confirm this region's reads, which would then wait for the commit of each offer.
    */
   private long computeOfferGainNanos(IntPredicate keepsUp) {
-    PeerTable peers = local.peers();
+    PeerView peers = local.peers();
     long maxSyncMicros = local.disk().getSyncMicros() + Timeouts.MAX_BATCH_INTERVAL_NANOS / 1000;
     IntPredicate syncsInTime =
         peer -> peers.isConnected(peer, heartbeat -> heartbeat.syncMicros() <= maxSyncMicros);

@@ -4,7 +4,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.peer.PeerTable;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.Observation;
 import java.util.List;
 
@@ -28,7 +28,7 @@ final class RelaySelector {
 
   private final ReplicaContext context;
   private final LocalState local;
-  private final PeerTable peers;
+  private final PeerView peers;
   private final List<FollowerProgress> followers;
 
   RelaySelector(ReplicaContext context, LocalState local, List<FollowerProgress> followers) {

@@ -1,7 +1,12 @@
 package io.sunlog.core.consensus.replication;
 
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
+
 import io.sunlog.core.execution.Snapshotter;
 import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.log.CommandBatch;
+import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.CommitOffer;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.quorum.Membership;
@@ -12,10 +17,12 @@ import io.sunlog.core.recovery.Recovery;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.TermState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks every follower's log for one leadership, and commits on the fastest {@code w} fsyncs.
@@ -32,6 +39,7 @@ public final class Replicator {
 
   private final ReplicaContext context;
   private final LocalState local;
+  private final TermState terms;
   private final ReplicatedLog log;
   private final Recovery recovery;
   private final Snapshotter snapshotter;
@@ -52,10 +60,16 @@ public final class Replicator {
 
   /** Starts replication for a leader that is about to append its first entry. */
   public Replicator(
-      ReplicaContext context, LocalState local, Recovery recovery, Snapshotter snapshotter) {
+      ReplicaContext context,
+      LocalState local,
+      ReplicatedLog log,
+      TermState terms,
+      Recovery recovery,
+      Snapshotter snapshotter) {
     this.context = context;
     this.local = local;
-    this.log = local.log();
+    this.terms = terms;
+    this.log = log;
     this.recovery = recovery;
     this.snapshotter = snapshotter;
     pacing = new Pacing(context, local);
@@ -109,9 +123,34 @@ public final class Replicator {
     return log.getCommitIndex() >= takeoverIndex;
   }
 
-  /** Records that the last entry is a handoff. From now on this only retransmits. */
-  public void stopLeading() {
-    handoffIndex = log.getLastIndex();
+  /** Appends {@code payload} as the leader, and returns its last index. */
+  public long appendEntry(Payload payload) {
+    checkRightToAppend();
+    return log.appendNew(term, payload);
+  }
+
+  /** Appends {@code batch}, which may be a lease holder's intent, and returns its last index. */
+  public long appendBatch(CommandBatch batch, @Nullable IntentId intent) {
+    checkRightToAppend();
+    return log.appendBatch(term, batch, intent);
+  }
+
+  /** Appends this leader's last entry, and returns its index. From now on this only retransmits. */
+  long appendHandoff(int target) {
+    handoffIndex = appendEntry(new Payload.Handoff(target, local.peers().getBootId(target)));
+    terms.observeLeader(target, handoffIndex + 1);
+    return handoffIndex;
+  }
+
+  /** This log contains the predecessor's, whose commits answer the writes that are in flight. */
+  public void commitForPredecessor(long commitIndex) {
+    log.commitThrough(Math.min(commitIndex, takeoverIndex - 1));
+  }
+
+  private void checkRightToAppend() {
+    checkInvariant(isLeading(), "an entry follows the leader's handoff entry");
+    checkInvariant(
+        term == terms.getTerm(), "the leader of term %d appends in term %d", term, terms.getTerm());
   }
 
   public void handleAccepted(int sender, long senderBootId, Message.AppendAccepted reply) {
@@ -275,7 +314,7 @@ public final class Replicator {
       log.commitThrough(index);
     }
     if (isEstablished()) {
-      local.terms().observeCommitIndex(log.getCommitIndex());
+      terms.observeCommitIndex(log.getCommitIndex());
     }
   }
 

@@ -1,6 +1,6 @@
 package io.sunlog.core.consensus.replication;
 
-import io.sunlog.core.state.durable.ReplicatedLog;
+import io.sunlog.core.state.durable.LogView;
 
 /**
  * Limits the earlier terms' entries that an elected leader has in flight before its first commit.
@@ -13,13 +13,13 @@ final class SlowStart {
   /** The window grows by this many bytes for each acknowledged one. */
   private static final int GROWTH_FACTOR = 3;
 
-  private final ReplicatedLog log;
+  private final LogView log;
   private final long takeoverIndex;
   private final boolean elected;
   private final long[] sentBytes;
 
   /** Call this before the leader of {@code term} appends its entry at {@code takeoverIndex}. */
-  SlowStart(ReplicatedLog log, long term, long takeoverIndex, int replicaCount) {
+  SlowStart(LogView log, long term, long takeoverIndex, int replicaCount) {
     this.log = log;
     this.takeoverIndex = takeoverIndex;
     elected = log.getLastPosition().term() < term;

@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns changes to the log and the metadata into writes, and tracks what is durable. */
-public final class DiskWriter implements LogListener {
+public final class DiskWriter implements DiskView, LogListener {
   private static final int SYNC_SMOOTHING = 16;
 
   /** Exceeds what a pause of the process, which stops its writes too, adds to the capped clock. */
@@ -32,7 +32,8 @@ public final class DiskWriter implements LogListener {
     final @Nullable LogPosition witnessedCommit;
     long lastIndex;
 
-    PendingWrite(DiskRequest.Write write, long submitNanos, Metadata metadata, LogPosition last) {
+    PendingWrite(
+        DiskRequest.Write write, long submitNanos, MetadataView metadata, LogPosition last) {
       this.sequence = write.sequence();
       this.submitNanos = submitNanos;
       this.mark = metadata.getMark(last);
@@ -44,7 +45,7 @@ public final class DiskWriter implements LogListener {
   private record Continuation(long sequence, Runnable action) {}
 
   private final ReplicaContext context;
-  private final ReplicatedLog log;
+  private final LogView log;
   private final Metadata metadata;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Continuation> continuations = new ArrayDeque<>();
@@ -65,7 +66,7 @@ public final class DiskWriter implements LogListener {
   private LogPosition durableWitnessedCommit;
   private long syncNanos;
 
-  public DiskWriter(ReplicaContext context, ReplicatedLog log, Metadata metadata) {
+  public DiskWriter(ReplicaContext context, LogView log, Metadata metadata) {
     this.context = context;
     this.log = log;
     this.metadata = metadata;
@@ -79,39 +80,38 @@ public final class DiskWriter implements LogListener {
     durableWitnessedCommit = metadata.getWitnessedCommit();
   }
 
-  /** Returns the last index up to which the present log is fsynced. */
+  @Override
   public long getDurableIndex() {
     return durableIndex;
   }
 
-  /** Returns the last index that is fsynced or in a pending write. */
+  @Override
   public long getSubmittedIndex() {
     return submittedIndex;
   }
 
-  /** Returns the position below which this replica votes for no log, also after a power loss. */
+  @Override
   public LogPosition getDurablePosition() {
     LogPosition lastDurable = log.getPosition(durableIndex);
     return lastDurable.isAfter(durableWitnessedCommit) ? lastDurable : durableWitnessedCommit;
   }
 
+  @Override
   public DurableWatermark getDurableMark() {
     return durableMark;
   }
 
-  /**
-   * Returns whether a file outside the log may show {@code position} as committed. A restart must
-   * not recover a commit together with an earlier term than the one in which it was learned, as
-   * that term's leader would take the pair for evidence of its own revert.
-   */
+  @Override
   public boolean mayPersistCommit(LogPosition position) {
     return Math.max(position.term(), durableMark.term()) >= metadata.getTerm();
   }
 
+  @Override
   public int getSyncMicros() {
     return Math.clamp(syncNanos / 1000, 0, Integer.MAX_VALUE);
   }
 
+  @Override
   public long getMinWriteMicros() {
     return Math.max(0, minWriteNanos.getMinimum() / 1000);
   }
@@ -120,24 +120,25 @@ public final class DiskWriter implements LogListener {
     return writeLatencies.takeSample();
   }
 
+  @Override
   public FeedWriter getFeed() {
     return feed;
   }
 
+  @Override
   public boolean hasPendingWrites() {
     return !pendingWrites.isEmpty();
   }
 
-  /** Notes that committed entries wait for a load, until {@link #finishLoad}. */
-  public void startLoad() {
+  void startLoad() {
     sinceLoadStart = context.startStopwatch();
   }
 
-  public void finishLoad() {
+  void finishLoad() {
     sinceLoadStart = null;
   }
 
-  /** Returns whether the disk has stopped. One that works through a long queue has not. */
+  @Override
   public boolean isStalled() {
     PendingWrite oldest = pendingWrites.peekFirst();
     return feed.isStalled()
@@ -148,12 +149,12 @@ public final class DiskWriter implements LogListener {
             && stallWait.hasEnded());
   }
 
-  /** Returns whether the entries that await an fsync have reached their bound. */
+  @Override
   public boolean isBacklogFull() {
     return log.getBytesAfter(durableIndex) >= context.getLimits().maxBacklogBytes();
   }
 
-  /** Runs {@code action} once every change made so far is durable. */
+  @Override
   public void runWhenDurable(Runnable action) {
     if (hasUnsubmittedChanges()) {
       continuations.addLast(new Continuation(submittedSequence + 1, action));
@@ -175,6 +176,11 @@ public final class DiskWriter implements LogListener {
             && !sinceSubmission.hasElapsedOrRequestFlush(intervalNanos))) {
       return;
     }
+    checkInvariant(
+        log.getLastPosition().term() <= metadata.getTerm(),
+        "a write has an entry of term %d, but the metadata's term is %d",
+        log.getLastPosition().term(),
+        metadata.getTerm());
     sinceSubmission.restart();
     if (pendingWrites.isEmpty()) {
       stallWait.restart(MIN_RUNNING_STALL_NANOS);
@@ -199,6 +205,11 @@ public final class DiskWriter implements LogListener {
   }
 
   public void completeWrites(long sequence) {
+    checkInvariant(
+        sequence <= submittedSequence,
+        "write %d is complete, but the last submitted one is %d",
+        sequence,
+        submittedSequence);
     sinceCompletion.restart();
     stallWait.restart(MIN_RUNNING_STALL_NANOS);
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence <= sequence) {
@@ -212,9 +223,18 @@ public final class DiskWriter implements LogListener {
       minWriteNanos.recordSample(context.getNowNanos() - write.submitNanos, context.getNowNanos());
       syncNanos += (context.getNowNanos() - write.submitNanos - syncNanos) / SYNC_SMOOTHING;
     }
+    checkInvariant(
+        durableIndex <= submittedIndex,
+        "durable index %d passes submitted index %d",
+        durableIndex,
+        submittedIndex);
     while (!continuations.isEmpty() && continuations.getFirst().sequence() <= sequence) {
       continuations.removeFirst().action().run();
     }
+  }
+
+  public void completeFeedWrites(long lastIndex) {
+    feed.completeWrites(lastIndex);
   }
 
   @Override

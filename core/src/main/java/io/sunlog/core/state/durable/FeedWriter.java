@@ -21,7 +21,7 @@ public final class FeedWriter {
     sinceProgress = context.startStopwatch();
   }
 
-  public void appendRecords(List<FeedRecord> records) {
+  void appendRecords(List<FeedRecord> records) {
     long sizeBytes = 0;
     for (FeedRecord record : records) {
       sizeBytes += record.getSizeBytes();
@@ -34,7 +34,7 @@ public final class FeedWriter {
     context.submitDiskRequest(new DiskRequest.AppendFeed(records));
   }
 
-  public void completeWrites(long lastIndex) {
+  void completeWrites(long lastIndex) {
     sinceProgress.restart();
     while (!isWrittenThrough(lastIndex)) {
       unwrittenBytes -= unwrittenBatches.removeFirst().sizeBytes();

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It holds no vote, because a replica never votes in the term in which it started.
  */
-public final class Metadata {
+public final class Metadata implements MetadataView {
   private static final byte FORMAT_VERSION = 3;
   private static final byte MIN_FORMAT_VERSION = 1;
 
@@ -151,15 +151,17 @@ public final class Metadata {
     snapshotDigests.addAll(legacy.snapshotDigests());
   }
 
+  @Override
   public int getReplicaCount() {
     return peerWatermarks.length;
   }
 
+  @Override
   public long getTerm() {
     return term;
   }
 
-  /** Returns the last term that this disk entered other than by the step of a recovery. */
+  @Override
   public long getLastOrdinaryTerm() {
     return lastOrdinaryTerm;
   }
@@ -172,7 +174,7 @@ public final class Metadata {
     term = Math.max(term, newTerm);
   }
 
-  /** Returns the epoch to which this disk's log belongs, or {@link Epoch#NONE}. */
+  @Override
   public Epoch getEpoch() {
     return epoch;
   }
@@ -187,11 +189,12 @@ public final class Metadata {
     changed = true;
   }
 
+  @Override
   public boolean hasVotedForEpoch(long epochId) {
     return votedEpochIds.contains(epochId);
   }
 
-  /** Returns the last term in which this disk took part in an election by all replicas. */
+  @Override
   public long getUnanimousVoteTerm() {
     return unanimousVoteTerm;
   }
@@ -206,7 +209,7 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns whether a bootstrap is known to be complete, so that this disk permits no other. */
+  @Override
   public boolean isBootstrapConsumed() {
     return bootstrapConsumed;
   }
@@ -216,7 +219,7 @@ public final class Metadata {
     bootstrapConsumed = true;
   }
 
-  /** Returns whether the last leader to take over in this replica's log is this replica. */
+  @Override
   public boolean hasOwnTail() {
     return ownTail;
   }
@@ -226,10 +229,7 @@ public final class Metadata {
     this.ownTail = ownTail;
   }
 
-  /**
-   * Returns the index through which a snapshot may have committed this replica's own entries
-   * without a comparison of their content, or 0.
-   */
+  @Override
   public long getUncomparedIndex() {
     return uncomparedIndex;
   }
@@ -239,6 +239,7 @@ public final class Metadata {
     uncomparedIndex = Math.max(uncomparedIndex, index);
   }
 
+  @Override
   public @Nullable EntryDigest findSnapshotDigest(LogPosition position) {
     return snapshotDigests.stream()
         .filter(digest -> digest.position().equals(position))
@@ -256,7 +257,7 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns an index up to which the durable log was committed when this was last saved. */
+  @Override
   public long getCommitIndex() {
     return commitIndex;
   }
@@ -266,7 +267,7 @@ public final class Metadata {
     commitIndex = index;
   }
 
-  /** Returns the last term that {@link #addTermBoundary} has recorded, or 0. */
+  @Override
   public long getLastCommittedTerm() {
     return termBoundaries.isEmpty() ? 0 : termBoundaries.getLast().term();
   }
@@ -305,7 +306,7 @@ public final class Metadata {
         .anyMatch(mark -> minTerm <= mark.term() && mark.term() < laterTerm);
   }
 
-  /** Returns the first recorded start of a term after {@code earlierTerm}, or the origin. */
+  @Override
   public LogPosition findTermStartAfter(long earlierTerm) {
     for (LogPosition start : termBoundaries) {
       if (start.term() > earlierTerm) {
@@ -315,7 +316,7 @@ public final class Metadata {
     return LogPosition.ORIGIN;
   }
 
-  /** Returns the last recorded boundary of a term up to {@code maxTerm}, or the origin. */
+  @Override
   public LogPosition findTermEnd(long maxTerm) {
     for (LogPosition boundary : termBoundaries.reversed()) {
       if (boundary.term() <= maxTerm) {
@@ -325,7 +326,7 @@ public final class Metadata {
     return LogPosition.ORIGIN;
   }
 
-  /** Returns whether the disk was found empty, damaged or old, and has not rejoined since. */
+  @Override
   public boolean isRejoinRequired() {
     return flagged;
   }
@@ -335,7 +336,7 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns whether the data directory was found to be a copy, and has not caught up since. */
+  @Override
   public boolean isCopied() {
     return copied;
   }
@@ -345,7 +346,7 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns the position up to which a rollback can have lost entries, or the origin. */
+  @Override
   public LogPosition getRequiredPosition() {
     return requiredPosition;
   }
@@ -357,10 +358,7 @@ public final class Metadata {
     }
   }
 
-  /**
-   * Returns the highest commit position that a heartbeat of the present epoch has reported, or the
-   * origin.
-   */
+  @Override
   public LogPosition getWitnessedCommit() {
     return witnessedCommit;
   }
@@ -379,7 +377,7 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns the mark with which the disk is validated, or null while the replica is a voter. */
+  @Override
   public @Nullable DurableWatermark getStartMark() {
     return startMark;
   }
@@ -395,11 +393,12 @@ public final class Metadata {
     changed = true;
   }
 
-  /** Returns the mark of a disk with this metadata and a log that ends at {@code last}. */
+  @Override
   public DurableWatermark getMark(LogPosition last) {
     return new DurableWatermark(rejoin, term, last.term() == term ? last.index() : 0, diskCounter);
   }
 
+  @Override
   public DurableWatermark getPeerWatermark(int peer) {
     return peerWatermarks[peer];
   }
@@ -411,6 +410,7 @@ public final class Metadata {
     }
   }
 
+  @Override
   public long getDiskCounter() {
     return diskCounter;
   }
@@ -419,6 +419,18 @@ public final class Metadata {
   public void raiseDiskCounter(long counter) {
     counterChanged |= counter > diskCounter;
     diskCounter = Math.max(diskCounter, counter);
+  }
+
+  /** Raises what a rollback has lowered to its value in {@code lost}. The term is raised before. */
+  public void restoreLostFields(MetadataView lost) {
+    checkInvariant(
+        term >= lost.getTerm(), "term %d is below the lost term %d", term, lost.getTerm());
+    raiseRequiredPosition(lost.getRequiredPosition());
+    raiseWitnessedCommit(lost.getWitnessedCommit());
+    raiseDiskCounter(lost.getDiskCounter());
+    for (int peer = 0; peer < peerWatermarks.length; peer++) {
+      raisePeerWatermark(peer, lost.getPeerWatermark(peer));
+    }
   }
 
   boolean hasChanged() {

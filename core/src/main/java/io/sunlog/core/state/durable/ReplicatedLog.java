@@ -3,7 +3,6 @@ package io.sunlog.core.state.durable;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.clock.InheritedGain;
-import io.sunlog.core.model.clock.LogClock;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.log.CommandBatch;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * unapplied or not yet durable, and a bounded part of those before. Commits, truncations and
  * snapshots fall between entries, never inside a batch.
  */
-public final class ReplicatedLog {
+public final class ReplicatedLog implements LogView {
   private static final long IDLE_TIME_INTERVAL_MILLIS = 250;
 
   /** Allows for an oscillator that is 0.1% fast, as NTP does not correct the capped clock. */
@@ -98,32 +97,37 @@ public final class ReplicatedLog {
     }
   }
 
+  @Override
   public void addListener(LogListener listener) {
     listeners.add(listener);
   }
 
-  /** Returns the position before the first entry that is still stored. */
+  @Override
   public LogPosition getBase() {
     return base;
   }
 
+  @Override
   public long getLastIndex() {
     return cache.getLastIndex();
   }
 
+  @Override
   public LogPosition getLastPosition() {
     return getPosition(getLastIndex());
   }
 
+  @Override
   public long getCommitIndex() {
     return commitIndex;
   }
 
+  @Override
   public LogPosition getPosition(long index) {
     return new LogPosition(getTerm(index), index);
   }
 
-  /** Returns the term at {@code index}, which must be from the base to the last index. */
+  @Override
   public long getTerm(long index) {
     checkInvariant(
         index >= base.index() && index <= getLastIndex(),
@@ -138,17 +142,14 @@ public final class ReplicatedLog {
     return base.term();
   }
 
-  /** Returns whether {@code position} is the base or a stored entry. */
+  @Override
   public boolean contains(LogPosition position) {
     return position.index() >= base.index()
         && position.index() <= getLastIndex()
         && getTerm(position.index()) == position.term();
   }
 
-  /**
-   * Returns the last index at which this log could match a log that contains {@code bound}: the
-   * last one that exceeds it in neither index nor term. The result may precede the base.
-   */
+  @Override
   public long findLastPossibleMatch(LogPosition bound) {
     long index = Math.min(bound.index(), getLastIndex());
     for (LogPosition start : termStarts) {
@@ -160,102 +161,90 @@ public final class ReplicatedLog {
     return base.term() > bound.term() ? Math.min(index, base.index() - 1) : index;
   }
 
-  /**
-   * Returns the last index that {@code committed} proves to be committed, or the commit index. The
-   * entries of one term form one sequence, so those up to a committed position of their term are.
-   */
+  @Override
   public long findProvenIndex(LogPosition committed) {
     long index = findLastPossibleMatch(committed);
     return index > commitIndex && getTerm(index) == committed.term() ? index : commitIndex;
   }
 
+  @Override
   public long getFirstCachedIndex() {
     return cache.getFirstIndex();
   }
 
-  /**
-   * Returns the last entry that {@link #evictThrough} removed, or else {@link
-   * RecoveredState#snapshotEntry}.
-   */
+  @Override
   public @Nullable LogEntry getLastEvictedEntry() {
     return lastEvictedEntry;
   }
 
-  /** Returns the cached entry that contains {@code index}. */
+  @Override
   public LogEntry getEntry(long index) {
     return cache.getEntry(index);
   }
 
-  /**
-   * Returns the first index of the cached entry that contains {@code index}, which may also follow
-   * the last entry.
-   */
+  @Override
   public long findEntryStart(long index) {
     return cache.findEntryStart(index);
   }
 
-  /**
-   * Returns the cached entries from the one that starts at {@code fromIndex} to the one that
-   * contains {@code throughIndex}, until they reach {@code maxBytes}.
-   */
+  @Override
   public List<LogEntry> getEntries(long fromIndex, long throughIndex, long maxBytes) {
     return cache.getEntries(fromIndex, throughIndex, maxBytes);
   }
 
-  /** Returns the size of the cached entries after {@code index}. */
+  @Override
   public long getBytesAfter(long index) {
     return cache.getBytesAfter(index);
   }
 
-  /** Estimates the size of {@code indexCount} indexes from that of the cached ones. */
+  @Override
   public long estimateBytes(long indexCount) {
     long cachedCount = getLastIndex() - cache.getFirstIndex() + 1;
     return indexCount * (getBytesAfter(base.index()) / Math.max(1, cachedCount));
   }
 
-  /** Returns the newest configuration in the log, committed or not. */
+  @Override
   public QuorumConfiguration getQuorums() {
     return configurations.getLast().quorums();
   }
 
-  /** Returns the grants of the whole log, committed or not. A snapshot replaces the table. */
+  @Override
   public GrantTable getGrants() {
     return grants;
   }
 
+  @Override
   public boolean isConfigurationCommitted() {
     return configurations.getLast().index() <= commitIndex;
   }
 
-  /** Returns whether a client's entry is in the log or in its snapshot. */
+  @Override
   public boolean hasClientEntries() {
     return hasClientEntriesThrough(getLastIndex());
   }
 
-  /** Returns whether the snapshot is a restored backup, and no client's entry has followed it. */
+  @Override
   public boolean hasOnlyRestoredState() {
     return onlyRestoredState;
   }
 
+  @Override
   public boolean hasClientEntriesThrough(long index) {
     return firstClientIndex <= index;
   }
 
-  /**
-   * Returns the present log time. It continues from the last entry received, slightly slower than
-   * the {@link LogClock}, and so never runs ahead of real time.
-   */
+  @Override
   public long getLogTimeMillis() {
     highestMillis = Math.max(highestMillis, getCorrectedLogTimeMillis());
     return highestMillis;
   }
 
-  /** Returns the log time less any gain for which {@link #getLogTimeMillis} still stands still. */
+  @Override
   public long getCorrectedLogTimeMillis() {
     return computeLogTime(context.getLogClock().getNanos());
   }
 
-  /** Returns a log time that has passed by a peer's clock too. Commands become due by it. */
+  @Override
   public long getConfirmedLogTimeMillis() {
     return computeLogTime(context.getLogClock().getConfirmedNanos());
   }
@@ -333,6 +322,12 @@ public final class ReplicatedLog {
       firstClientIndex = Long.MAX_VALUE;
     }
     listeners.forEach(listener -> listener.onTruncated(fromIndex));
+  }
+
+  public void discardUncommittedEntries() {
+    if (getLastIndex() > commitIndex) {
+      truncateFrom(commitIndex + 1);
+    }
   }
 
   /** Raises the commit index to {@code index}, if that is higher. */

@@ -1,13 +1,14 @@
 package io.sunlog.core.state.durable;
 
+import static io.sunlog.core.model.support.Invariants.checkInvariant;
+
 import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.tuning.Plan;
 
 /** The current term, and what this replica knows of its leader. */
-public final class TermState {
+public final class TermState implements TermView {
   private final ReplicaContext context;
   private final Metadata metadata;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -40,6 +41,7 @@ public final class TermState {
     withholdingAfterLeaderMessage = context.startMinimumWait(0);
   }
 
+  @Override
   public long getTerm() {
     return metadata.getTerm();
   }
@@ -62,11 +64,12 @@ public final class TermState {
     lastFastTerm = Math.max(lastFastTerm, term);
   }
 
+  @Override
   public boolean isFastTerm() {
     return lastFastTerm == getTerm();
   }
 
-  /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
+  @Override
   public int getLeader() {
     return leader;
   }
@@ -88,7 +91,7 @@ public final class TermState {
     return true;
   }
 
-  /** Returns the leader of the current term that this replica considers failed, or no replica. */
+  @Override
   public int getSuspect() {
     return suspect;
   }
@@ -98,26 +101,28 @@ public final class TermState {
   }
 
   public void recordVote(int candidate) {
+    checkInvariant(
+        votedCandidate == Membership.NO_REPLICA,
+        "a vote for replica %d follows one for replica %d in the same term",
+        candidate,
+        votedCandidate);
     votedCandidate = candidate;
     sinceVote.restart();
   }
 
-  /** Returns whether the current term is new, and its leader's first message may be on its way. */
+  @Override
   public boolean isElectionInProgress() {
     return leaderTakeoverIndex == 0 && !sinceTermStart.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
-  /**
-   * Returns the leader, or the candidate that this replica has just voted for, or no replica.
-   * Writes that wait at the winner are committed with its first entry.
-   */
+  @Override
   public int getExpectedLeader() {
     return leaderTakeoverIndex == 0 && !sinceVote.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS)
         ? votedCandidate
         : leader;
   }
 
-  /** Returns whether this replica keeps proposals, because it may be about to win an election. */
+  @Override
   public boolean holdsProposals() {
     if (votedCandidate == context.getSelf() && leaderTakeoverIndex == 0) {
       return !sinceVote.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS);
@@ -139,48 +144,57 @@ public final class TermState {
     withholdingAfterLeaderMessage.extendTo(leaseNanos);
   }
 
+  @Override
   public int getLastMessageSender() {
     return lastMessageSender;
   }
 
+  @Override
   public long getLeaderMessageCount() {
     return leaderMessageCount;
   }
 
-  /** Returns the duration of this replica's new promises and renewals: 0 while leases are off. */
+  @Override
   public long getLeaseNanos() {
     return leaseNanos;
   }
 
   public void setLeaseNanos(long leaseNanos) {
+    checkInvariant(
+        leaseNanos <= Timeouts.MAX_LEASE_NANOS,
+        "a lease of %d ns exceeds the %d ns for which a restart withholds its vote",
+        leaseNanos,
+        Timeouts.MAX_LEASE_NANOS);
     this.leaseNanos = leaseNanos;
   }
 
-  /** Returns the time since a leader's message, or {@link Long#MAX_VALUE} if there was none. */
+  @Override
   public long getLeaderSilenceNanos() {
     return sinceLeaderMessage.getElapsedNanos();
   }
 
+  @Override
   public boolean hasRecentLeaderMessage() {
     return leader != Membership.NO_REPLICA
         && !sinceLeaderMessage.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
-  /** Returns whether there was neither a leader's message nor a start for {@code timeoutNanos}. */
+  @Override
   public boolean isLeaderSilentFor(long timeoutNanos) {
     return sinceLeaderMessage.hasElapsed(timeoutNanos) && hasRunFor(timeoutNanos);
   }
 
+  @Override
   public boolean hasRunFor(long timeoutNanos) {
     return sinceStart.hasElapsed(timeoutNanos);
   }
 
-  /** Returns whether the promises of this start of the replica, and of earlier ones, have ended. */
+  @Override
   public boolean allowsVote() {
     return withholdingAfterLeaderMessage.hasEnded() && withholdingAfterStart.hasEnded();
   }
 
-  /** Like {@link #allowsVote}, and otherwise requests a flush for the end of the withholding. */
+  @Override
   public boolean allowsVoteOrRequestsFlush() {
     if (getVoteLeaseNanos() > 0) {
       context.requestFlushBy(context.getNowNanos() + getVoteLeaseNanos());
@@ -188,7 +202,7 @@ public final class TermState {
     return allowsVote();
   }
 
-  /** Returns how much longer a leader's last message is certain to prevent this replica's vote. */
+  @Override
   public long getVoteLeaseNanos() {
     return promisesSuspended ? 0 : withholdingAfterLeaderMessage.getRemainingNanos();
   }
@@ -198,17 +212,19 @@ public final class TermState {
     promisesSuspended = true;
   }
 
+  @Override
   public boolean arePromisesSuspended() {
     return promisesSuspended;
   }
 
   /** Call it only once promises have been suspended for longer than any of them lasts. */
   public void endVoteLease() {
+    checkInvariant(promisesSuspended, "a vote lease ends although promises are not suspended");
     withholdingAfterStart.restart(0);
     withholdingAfterLeaderMessage.restart(0);
   }
 
-  /** Returns the highest commit index that a leader has announced; the log may end before it. */
+  @Override
   public long getHighestKnownCommitIndex() {
     return highestKnownCommitIndex;
   }
@@ -226,7 +242,7 @@ public final class TermState {
     highestKnownCommitIndex = Math.max(highestKnownCommitIndex, commitIndex);
   }
 
-  /** Returns the latest known {@link Plan#quorumReaders}. */
+  @Override
   public int getQuorumReaders() {
     return quorumReaders;
   }

@@ -54,7 +54,7 @@ public final class LogTimeBounds {
     reported = new ReportedLogTimes(context);
   }
 
-  public ReportedLogTimes getReported() {
+  ReportedLogTimes getReported() {
     return reported;
   }
 
@@ -103,7 +103,7 @@ public final class LogTimeBounds {
    * Renews the samples of silent peers. Such a peer may be elected with its own log time, until an
    * entry commits that it must first receive.
    */
-  public void observeLog(long lastIndex, long commitIndex, long ownLogTimeMillis) {
+  void observeLog(long lastIndex, long commitIndex, long ownLogTimeMillis) {
     boolean entryCommitted = nextEntrySample != null && commitIndex >= nextEntryIndex;
     boolean hasSilentPeer = false;
     for (int peer = 0; peer < samples.length; peer++) {

@@ -1,6 +1,7 @@
 package io.sunlog.core.state.peer;
 
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Candidacy;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.VersionReport;
@@ -9,6 +10,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import java.util.Arrays;
 import java.util.Objects;
@@ -18,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest heartbeat of each peer, and the state of the link to it. */
-public final class PeerTable {
+public final class PeerTable implements PeerView {
   /** A longer interval between two replies is an outage, which predicts no further stall. */
   public static final long MAX_STALL_NANOS = 6000 * Timeouts.MILLISECOND;
 
@@ -82,19 +84,22 @@ public final class PeerTable {
             peers.length, gateway -> gateway == context.getSelf() || isConnected(gateway));
   }
 
+  @Override
   public LogTimeBounds getLogTimes() {
     return logTimes;
   }
 
+  @Override
   public ReportedHeaps getHeaps() {
     return heaps;
   }
 
-  /** Returns the versions in the last reply of {@code peer}. */
+  @Override
   public VersionReport getVersions(int peer) {
     return peers[peer].versions;
   }
 
+  @Override
   public RequestRates getRequestRates() {
     return requestRates;
   }
@@ -119,7 +124,21 @@ public final class PeerTable {
     }
   }
 
-  /** See {@link Message.Heartbeat#streamsId}. */
+  public void recordOwnLoad(GatewayLoad load) {
+    requestRates.recordLoad(context.getSelf(), load);
+  }
+
+  /** See {@link LogTimeBounds#observeLog}. */
+  public void observeOwnLog(long lastIndex, long commitIndex, long logTimeMillis) {
+    logTimes.observeLog(lastIndex, commitIndex, logTimeMillis);
+  }
+
+  /** See {@link ReportedLogTimes#recordHeartbeat}. */
+  public long recordLastPosition(int sender, long bootId, LogPosition lastPosition) {
+    return logTimes.getReported().recordHeartbeat(sender, bootId, lastPosition);
+  }
+
+  @Override
   public long getStreamsId() {
     return streamsId;
   }
@@ -129,10 +148,7 @@ public final class PeerTable {
     streamsId += 1 + sinceStart.getElapsedNanos();
   }
 
-  /**
-   * Returns whether {@code bootId} is the latest start of {@code peer} that has ever contacted this
-   * replica. A delayed heartbeat changes the boot id too, so a start must first answer a new one.
-   */
+  @Override
   public boolean hasConfirmedStart(int peer, long bootId) {
     return peers[peer].bootId == bootId && peers[peer].startConfirmed;
   }
@@ -177,36 +193,35 @@ public final class PeerTable {
     sortByDistance();
   }
 
-  /** Returns the boot id of the peer's latest heartbeat, or 0 if there was none. */
+  @Override
   public long getBootId(int peer) {
     return peers[peer].bootId;
   }
 
-  /** Returns the coverage in the last heartbeat of {@code peer}, which is empty without one. */
+  @Override
   public FeedCoverage getFeed(int peer) {
     Message.Heartbeat heartbeat = peers[peer].heartbeat;
     return heartbeat == null ? FeedCoverage.EMPTY : heartbeat.feed();
   }
 
+  @Override
   public long getHeartbeatCount(int peer) {
     return peers[peer].heartbeatCount;
   }
 
-  /** Returns the time since the last heartbeat of {@code peer} arrived. */
+  @Override
   public long getHeartbeatAgeNanos(int peer) {
     return peers[peer].heartbeat == null
         ? Long.MAX_VALUE
         : context.getNowNanos() - peers[peer].heartbeatArrivalNanos;
   }
 
+  @Override
   public Message.@Nullable Heartbeat getLastHeartbeat(int peer) {
     return peers[peer].heartbeat;
   }
 
-  /**
-   * Returns whether {@code peer} counts as disconnected. Its heartbeats and proxied requests are
-   * still handled.
-   */
+  @Override
   public boolean isExcluded(int peer) {
     return ReplicaSets.contains(excludedPeers, peer);
   }
@@ -215,14 +230,12 @@ public final class PeerTable {
     excludedPeers = replicas;
   }
 
-  /** Returns whether {@code peer} has replied recently, and is not excluded. */
+  @Override
   public boolean isConnected(int peer) {
     return hasRecentReply(peer) && !isExcluded(peer);
   }
 
-  /**
-   * Returns whether {@code peer} has answered no heartbeat that was sent within {@code ageNanos}.
-   */
+  @Override
   public boolean isLastAnsweredHeartbeatOlderThan(int peer, long ageNanos) {
     return peers[peer].sinceReply.hasElapsed(ageNanos - getLastRoundTripMicros(peer) * 1000L);
   }
@@ -231,39 +244,38 @@ public final class PeerTable {
     return hasRepliedWithin(peer, Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
+  @Override
   public boolean hasRepliedWithin(int peer, long intervalNanos) {
     return !peers[peer].sinceReply.hasElapsed(intervalNanos);
   }
 
-  /** Returns whether {@code peer} is connected and its heartbeat meets {@code condition}. */
+  @Override
   public boolean isConnected(int peer, Predicate<Message.Heartbeat> condition) {
     Message.Heartbeat heartbeat = peers[peer].heartbeat;
     return heartbeat != null && isConnected(peer) && condition.test(heartbeat);
   }
 
-  /**
-   * Returns an upper bound on the time since a connected peer received a leader's message, provided
-   * that this was within 1 s of its last reply.
-   */
+  @Override
   public long getLeaderSilenceNanos(int peer) {
     return context.getNowNanos() - peers[peer].leaderContactNanos;
   }
 
-  /** Returns whether {@code peer} is connected, and its disk is neither flagged nor an old copy. */
+  @Override
   public boolean hasReliableDisk(int peer) {
     return isConnected(peer) && peers[peer].diskReliable;
   }
 
+  @Override
   public boolean isConnectedVoter(int peer) {
     return isConnected(peer, heartbeat -> heartbeat.voterState() == VoterState.VOTER);
   }
 
-  /** Returns whether {@code peer} is a connected voter that can make writes durable. */
+  @Override
   public boolean isHealthy(int peer) {
     return isConnected(peer) && hasReportedHealthy(peer);
   }
 
-  /** As {@link #isHealthy}, by the last heartbeat of {@code peer}, whatever its age. */
+  @Override
   public boolean hasReportedHealthy(int peer) {
     Message.Heartbeat heartbeat = peers[peer].heartbeat;
     return heartbeat != null
@@ -271,10 +283,7 @@ public final class PeerTable {
         && !heartbeat.diskStalled();
   }
 
-  /**
-   * Returns the last interval between two replies of one start of {@code peer} that exceeded the
-   * contact timeout, or 0 once a repetition of it should have ended.
-   */
+  @Override
   public long getRecentStallNanos(int peer) {
     long stallNanos = peers[peer].stallNanos;
     long retentionNanos =
@@ -282,7 +291,7 @@ public final class PeerTable {
     return context.getNowNanos() - peers[peer].stallEndNanos < retentionNanos ? stallNanos : 0;
   }
 
-  /** Returns whether a peer reports an election quorum of replicas other than this one. */
+  @Override
   public boolean canElectWithoutThisReplica() {
     return hasConnectedPeer(this::reachesQuorumWithoutThisReplica);
   }
@@ -297,6 +306,7 @@ public final class PeerTable {
             >= context.getMembership().getElectionQuorum();
   }
 
+  @Override
   public int countPeers(IntPredicate condition) {
     int count = 0;
     for (int peer : peersByDistance) {
@@ -305,30 +315,32 @@ public final class PeerTable {
     return count;
   }
 
-  /** Returns the number of connected peers whose heartbeats meet {@code condition}. */
+  @Override
   public int countConnectedPeers(Predicate<Message.Heartbeat> condition) {
     return countPeers(peer -> isConnected(peer, condition));
   }
 
+  @Override
   public boolean hasConnectedPeer(Predicate<Message.Heartbeat> condition) {
     return countConnectedPeers(condition) > 0;
   }
 
+  @Override
   public boolean areAllConnected() {
     return countPeers(this::isConnected) == peersByDistance.length;
   }
 
-  /** Returns whether this replica and its healthy peers are an election quorum. */
+  @Override
   public boolean hasHealthyElectionQuorum() {
     return 1 + countPeers(this::isHealthy) >= context.getMembership().getElectionQuorum();
   }
 
-  /** Returns the set of the peers that meet {@code condition}. */
+  @Override
   public int findPeers(IntPredicate condition) {
     return findNearestPeers(peers.length, condition);
   }
 
-  /** Returns the set of the {@code count} nearest peers that meet {@code condition}, or fewer. */
+  @Override
   public int findNearestPeers(int count, IntPredicate condition) {
     int found = ReplicaSets.EMPTY;
     for (int peer : peersByDistance) {
@@ -339,7 +351,7 @@ public final class PeerTable {
     return found;
   }
 
-  /** Returns the nearest peer that meets {@code condition}, or {@link Membership#NO_REPLICA}. */
+  @Override
   public int findNearestPeer(IntPredicate condition) {
     int found = findNearestPeers(1, condition);
     return found == ReplicaSets.EMPTY
@@ -347,7 +359,7 @@ public final class PeerTable {
         : Integer.numberOfTrailingZeros(found);
   }
 
-  /** Returns the best of the connected peers that meet {@code condition}, or none. */
+  @Override
   public Candidacy findBestCandidacy(Predicate<Message.Heartbeat> condition) {
     Candidacy best = Candidacy.NONE;
     for (int peer : peersByDistance) {
@@ -360,7 +372,7 @@ public final class PeerTable {
     return best;
   }
 
-  /** Returns the round trip to {@code replica}, or {@link Observation#UNREACHABLE}. */
+  @Override
   public int getRoundTripMicros(int replica) {
     if (replica == context.getSelf()) {
       return 0;
@@ -368,19 +380,20 @@ public final class PeerTable {
     return hasRecentReply(replica) ? peers[replica].roundTripMicros : Observation.UNREACHABLE;
   }
 
-  /** Returns the latest sample, or {@link Integer#MAX_VALUE} if there was none. */
+  @Override
   public int getLastRoundTripMicros(int peer) {
     return peers[peer]
         .samplesMicros[Math.floorMod(peers[peer].nextSample - 1, ROUND_TRIP_SAMPLE_COUNT)];
   }
 
+  @Override
   public int[] getAllRoundTripsMicros() {
     int[] roundTrips = new int[peers.length];
     Arrays.setAll(roundTrips, this::getRoundTripMicros);
     return roundTrips;
   }
 
-  /** See {@link Message.Heartbeat#jitterMillis}. */
+  @Override
   public int[] getAllJittersMillis() {
     int[] jitters = new int[peers.length];
     for (int peer : peersByDistance) {
@@ -390,7 +403,7 @@ public final class PeerTable {
     return jitters;
   }
 
-  /** Returns the longest round trip to a connected member of the set {@code replicas}. */
+  @Override
   public long getLongestRoundTripNanos(int replicas) {
     int longestMicros = 0;
     for (int peer : peersByDistance) {
@@ -401,10 +414,7 @@ public final class PeerTable {
     return longestMicros * 1000L;
   }
 
-  /**
-   * Returns the mean write time of the slowest of the {@code quorumSize} fastest voters' disks, or
-   * 0 without that many.
-   */
+  @Override
   public int computeQuorumSyncMicros(int quorumSize, int ownSyncMicros) {
     IntStream peerMicros =
         Arrays.stream(peersByDistance)
@@ -417,9 +427,7 @@ public final class PeerTable {
         .orElse(0);
   }
 
-  /**
-   * Returns the round trip from {@code leader} to its nearest {@code quorumSize - 1} healthy peers.
-   */
+  @Override
   public long computeQuorumRoundTripNanos(int leader, int quorumSize) {
     Message.Heartbeat heartbeat = leader == context.getSelf() ? null : getLastHeartbeat(leader);
     int[] roundTripMicros =

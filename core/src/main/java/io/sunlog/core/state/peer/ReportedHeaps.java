@@ -19,7 +19,7 @@ public final class ReportedHeaps {
   private final long[] volumeBytes;
   private final ReplicaContext.Stopwatch[] sinceReport;
 
-  public ReportedHeaps(ReplicaContext context) {
+  ReportedHeaps(ReplicaContext context) {
     self = context.getSelf();
     heapBytes = new long[context.getReplicaCount()];
     Arrays.fill(heapBytes, ReportedMinimum.NOT_REPORTED);
@@ -30,7 +30,7 @@ public final class ReportedHeaps {
     Arrays.setAll(sinceReport, _ -> context.startStopwatch());
   }
 
-  public void recordHeap(int peer, long reportedBytes, long reportedVolumeBytes) {
+  void recordHeap(int peer, long reportedBytes, long reportedVolumeBytes) {
     heapBytes[peer] = reportedBytes;
     volumeBytes[peer] = reportedVolumeBytes;
     sinceReport[peer].restart();

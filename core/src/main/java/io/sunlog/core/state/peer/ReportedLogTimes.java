@@ -30,7 +30,7 @@ public final class ReportedLogTimes {
    * Records a heartbeat, and returns a log time that its sender had at {@code lastPosition}, or
    * {@link #UNKNOWN}.
    */
-  public long recordHeartbeat(int peer, long bootId, LogPosition lastPosition) {
+  long recordHeartbeat(int peer, long bootId, LogPosition lastPosition) {
     LogEnd logEnd = new LogEnd(bootId, lastPosition);
     if (!logEnd.equals(logEnds[peer])) {
       logEnds[peer] = logEnd;

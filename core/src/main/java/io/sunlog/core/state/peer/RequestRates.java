@@ -35,7 +35,7 @@ public final class RequestRates {
   }
 
   /** The first load of a start of {@code gateway} gives an arbitrary rate that is not negative. */
-  public void recordLoad(int gateway, GatewayLoad load) {
+  void recordLoad(int gateway, GatewayLoad load) {
     GatewayLoad earlier = loads[gateway];
     long elapsedNanos = load.sampleNanos() - earlier.sampleNanos();
     if (elapsedNanos != 0) {

@@ -13,7 +13,7 @@ import java.util.function.IntPredicate;
  * Tracks which replicas respond much more slowly than their alternatives. Every replica derives
  * this from the same heartbeats, so a new leader needs no state from its predecessor.
  */
-public final class SlowReplicas {
+public final class SlowReplicas implements SlowReplicasView {
   private static final long COMPARISON_INTERVAL_NANOS = 100 * Timeouts.MILLISECOND;
 
   /** A pause of this replica counts as at most this much evidence. */
@@ -76,17 +76,17 @@ public final class SlowReplicas {
     sinceElectionExclusion = context.startStopwatch();
   }
 
-  /** Returns whether {@code replica} has responded late repeatedly, and has not recovered. */
+  @Override
   public boolean isSlow(int replica) {
     return histories[replica].isSlow();
   }
 
-  /** Returns whether {@code replica} responded late in the last 2 s, if only in a single stall. */
+  @Override
   public boolean hasLateResponses(int replica) {
     return betterReplicas[replica] != ReplicaSets.EMPTY;
   }
 
-  /** Returns whether a peer reaches {@code leader} far sooner, or that excludes this replica. */
+  @Override
   public boolean hasSlowLinkTo(int leader) {
     return leader == leaderBehindSlowLink;
   }
@@ -100,7 +100,7 @@ public final class SlowReplicas {
     hadLinkBacklog = true;
   }
 
-  /** Returns whether this replica counts as slow for its response times, and not for a backlog. */
+  @Override
   public boolean hasSlowResponses() {
     return isSlow(context.getSelf()) && !hadLinkBacklog;
   }
@@ -110,10 +110,7 @@ public final class SlowReplicas {
     awaitingSuccessor = true;
   }
 
-  /**
-   * Returns whether this replica, whose writes take {@code syncMicros}, should leave the next
-   * election to an election quorum of better ones.
-   */
+  @Override
   public boolean shouldYieldElection(int syncMicros) {
     if ((awaitingSuccessor || hadLinkBacklog) && peers.canElectWithoutThisReplica()) {
       return true;
@@ -129,11 +126,12 @@ public final class SlowReplicas {
     return fasterCount >= context.getMembership().getElectionQuorum();
   }
 
+  @Override
   public int getSlowSet() {
     return findReplicas(this::isSlow);
   }
 
-  /** Returns the set of replicas that should replace {@code leader}; empty unless it is slow. */
+  @Override
   public int findSuccessors(int leader) {
     return isSlow(leader) ? betterReplicas[leader] & ~getSlowSet() : ReplicaSets.EMPTY;
   }

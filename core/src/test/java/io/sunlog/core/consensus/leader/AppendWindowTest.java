@@ -171,7 +171,7 @@ final class AppendWindowTest {
     while (applier.getAppliedIndex() < fixture.log().getCommitIndex()) {
       applier.applyCommitted();
       applier.pollBackgroundWork();
-      fixture.local().disk().getFeed().completeWrites(fixture.log().getCommitIndex());
+      fixture.mutable().disk().completeFeedWrites(fixture.log().getCommitIndex());
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.sunlog.core.state.durable;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.sunlog.core.execution.ApplierFixture;
 import io.sunlog.core.execution.EchoStateMachine;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 final class TermStateTest {
   private final ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine());
-  private final TermState terms = fixture.local().terms();
+  private final TermState terms = fixture.mutable().terms();
   private long clockNanos;
 
   @Test
@@ -22,6 +23,18 @@ final class TermStateTest {
 
     assertThat(terms.getExpectedLeader()).isEqualTo(fixture.context().getSelf());
     assertThat(terms.holdsProposals()).isTrue();
+  }
+
+  @Test
+  void secondVoteInOneTermViolatesAnInvariant() {
+    terms.observeTerm(4);
+    terms.recordVote(1);
+    terms.observeTerm(5);
+    terms.recordVote(2);
+
+    assertThatIllegalStateException()
+        .isThrownBy(() -> terms.recordVote(1))
+        .withMessage("a vote for replica 1 follows one for replica 2 in the same term");
   }
 
   private void advanceClock(int durationMillis) {
