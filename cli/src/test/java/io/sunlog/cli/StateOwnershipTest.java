@@ -37,8 +37,8 @@ class StateOwnershipTest {
           "Replicator Follower RecoveryTakeover ExecutionWriter LeaderRole HeartbeatExchange"
               + " Replica",
           "Metadata",
-          "Recovery DiskVerification Bootstrap EpochGuard CommitWitnesses PeerWatermarks"
-              + " RevertDetector CommitGuard TermState",
+          "Recovery DiskLifeCycle DiskVerification Bootstrap EpochGuard CommitWitnesses"
+              + " PeerWatermarks RevertDetector CommitGuard TermState",
           "TermState",
           "Replica HeartbeatExchange LeaderRole Replicator Follower Candidate FastElection Voter"
               + " LeaderSuspicion Recovery VoteLeaseTimeout EpochGuard",

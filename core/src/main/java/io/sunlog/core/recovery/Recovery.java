@@ -38,6 +38,7 @@ public final class Recovery implements LogListener {
   private final Metadata metadata;
   private final TermState terms;
   private final Runnable discardUncommittedEntries;
+  private final DiskLifeCycle lifeCycle;
   private final DiskVerification verification;
   private final TransferReporter transferReporter;
   private final HolderBackoff holderBackoff;
@@ -52,17 +53,10 @@ public final class Recovery implements LogListener {
   private final ReplicaContext.Stopwatch sinceCommitReachable;
   private LogPosition sampledCommit = LogPosition.ORIGIN;
   private boolean unreachableCommitReported;
-  private DurableWatermark startMark;
+
+  /** The entry that lets this start rejoin, if one has arrived since the last demotion. */
   private @Nullable LogPosition rejoinEntry;
-  private @Nullable RollbackRepair repair;
-  private boolean promotionStarted;
 
-  /** Whether the promotion by {@link #rejoinEntry} has started, and is not yet durable. */
-  private boolean rejoinPending;
-
-  private boolean voter;
-  private boolean stopping;
-  private int demotionCount;
   private long lastUnvotableTerm;
 
   /**
@@ -96,23 +90,21 @@ public final class Recovery implements LogListener {
     sinceWitnessSample = context.startStopwatch();
     sinceStart = context.startStopwatch();
     sinceMetadataSave = context.startStopwatch();
-    // A learner replicates, which advances its mark. The first mark must outlast restarts, or an
-    // old disk could pass as current.
-    startMark = Objects.requireNonNullElse(metadata.getStartMark(), local.disk().getDurableMark());
-    metadata.setStartMark(startMark);
     String damage = recovered.damage();
     String copyEvidence = recovered.copyEvidence();
+    RollbackRepair repair =
+        damage == null ? null : RollbackRepair.createIfPossible(context, local, recovered);
+    lifeCycle = new DiskLifeCycle(metadata, local.disk(), damage != null, repair);
     if (damage != null) {
-      RollbackRepair possibleRepair = RollbackRepair.createIfPossible(context, local, recovered);
-      flagDisk(damage);
-      repair = possibleRepair;
+      context.reportEvent(ProtocolEvent.DISK_FLAGGED, damage);
     } else if (metadata.isRejoinRequired() && terms.getTerm() == 0) {
       context.reportEvent(
           ProtocolEvent.EMPTY_DISK_FLAGGED,
           "the data directory is new"
               + (bootstrap.isPermitted() ? "" : ", and has no permission to bootstrap a cluster"));
     } else if (metadata.isRejoinRequired()) {
-      flagDisk("the data directory has not rejoined since it was flagged");
+      context.reportEvent(
+          ProtocolEvent.DISK_FLAGGED, "the data directory has not rejoined since it was flagged");
     } else if (copyEvidence != null || metadata.isCopied()) {
       metadata.recordCopy();
       context.reportEvent(
@@ -161,15 +153,16 @@ public final class Recovery implements LogListener {
 
   /** Returns whether a more up-to-date log can end this disk's flag without a leader. */
   public boolean isRepairingRollback() {
-    return repair != null && repair.isApplicable();
+    return lifeCycle.getState() instanceof DiskState.Repairing(_, RollbackRepair repair)
+        && repair.isApplicable();
   }
 
   public boolean isVoter() {
-    return voter;
+    return lifeCycle.getState() instanceof DiskState.Voter;
   }
 
   public boolean mayVoteIn(long term) {
-    return voter && term > lastUnvotableTerm;
+    return isVoter() && term > lastUnvotableTerm;
   }
 
   /** Returns whether this replica may vote for a log that ends at {@code last}. */
@@ -208,20 +201,21 @@ public final class Recovery implements LogListener {
   }
 
   public VoterState getVoterState() {
-    if (voter) {
+    if (isVoter()) {
       return VoterState.VOTER;
     }
     if (metadata.isRejoinRequired()) {
       return VoterState.REJOIN_REQUIRED;
     }
-    return sinceStart.hasElapsed(DiskVerification.ALL_PEERS_TIMEOUT_NANOS) && !promotionStarted
+    return sinceStart.hasElapsed(DiskVerification.ALL_PEERS_TIMEOUT_NANOS)
+            && !lifeCycle.isPromoted()
         ? VoterState.UNVERIFIED
         : VoterState.VERIFYING;
   }
 
   /** Returns the mark to tell peers. */
   public DurableWatermark getMark() {
-    return voter ? local.disk().getDurableMark() : startMark;
+    return lifeCycle.getMark();
   }
 
   /** Returns whether all replicas are connected, and still no normal election is possible. */
@@ -255,7 +249,7 @@ public final class Recovery implements LogListener {
 
   /** See {@link EpochGuard#admitHeartbeat}. */
   public boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
-    return epochGuard.admitHeartbeat(sender, heartbeat, voter);
+    return epochGuard.admitHeartbeat(sender, heartbeat, isVoter());
   }
 
   /**
@@ -272,17 +266,19 @@ public final class Recovery implements LogListener {
       stopAsReverted(context.getReplicaId(peer) + " has seen a later state of this process");
     }
     withholdingTimeout.recordReply(peer, reply.sentNanos());
-    if (repair != null) {
+    if (lifeCycle.getState() instanceof DiskState.Repairing(_, RollbackRepair repair)) {
       repair.recordReport(peer, report);
     }
-    if (metadata.isRejoinRequired() || rejoinPending) {
+    if (metadata.isRejoinRequired()
+        || (lifeCycle.getState() instanceof DiskState.Promoting promotion
+            && promotion.rejoining())) {
       return;
     }
     if (laterMark) {
       flagDisk(
           "the data directory is at %s, but %s has seen %s"
               .formatted(getMark(), context.getReplicaId(peer), report.knownMark()));
-    } else if (verification.recordReport(peer, report, promotionStarted)) {
+    } else if (verification.recordReport(peer, report, lifeCycle.isPromoted())) {
       // A rollback can have lost a vote in the peer's term.
       terms.observeTerm(reply.term());
       lastUnvotableTerm = Math.max(lastUnvotableTerm, reply.term());
@@ -303,7 +299,7 @@ public final class Recovery implements LogListener {
 
   /** Returns whether the replica only waits for its disk before it stops. */
   public boolean isStopping() {
-    return stopping;
+    return lifeCycle.getState() instanceof DiskState.Stopping;
   }
 
   /**
@@ -311,8 +307,7 @@ public final class Recovery implements LogListener {
    * the disk's completion throws an {@link IllegalStateException} with {@code message}.
    */
   void stopWhenDurable(String message) {
-    stopping = true;
-    demoteToLearner();
+    lifeCycle.startStop();
     Runnable stopReplica =
         () -> {
           throw new IllegalStateException(message);
@@ -344,7 +339,7 @@ public final class Recovery implements LogListener {
   }
 
   public void advanceTime() {
-    bootstrap.advanceTime(voter);
+    bootstrap.advanceTime(isVoter());
     transferReporter.advanceTime();
     holderBackoff.advanceTime();
     if (!local.disk().isStalled()
@@ -394,68 +389,54 @@ public final class Recovery implements LogListener {
 
   /** Starts the promotion to voter if one of the three conditions holds. */
   public void promoteIfEligible() {
-    if (promotionStarted) {
-      verification.completeCatchUpIfDurable();
+    switch (lifeCycle.getState()) {
+      case DiskState.Promoting _, DiskState.Voter _ -> verification.completeCatchUpIfDurable();
+      case DiskState.Stopping _ -> {}
+      case DiskState.Repairing(_, RollbackRepair repair)
+          when rejoinEntry == null && repair.isComplete() -> {
+        completeRepair(repair);
+        promoteIfVerified();
+      }
+      case DiskState.Flagged _, DiskState.Repairing _ -> promoteIfRejoined();
+      case DiskState.Verifying _ -> {
+        promoteIfRejoined();
+        promoteIfVerified();
+      }
     }
-    if (promotionStarted || stopping) {
-      return;
-    }
-    if (repair != null && rejoinEntry == null && repair.isComplete()) {
-      terms.observeTerm(repair.getLostMetadata().getTerm());
-      metadata.restoreLostFields(repair.getLostMetadata());
-      startMark = repair.getLostMark();
-      metadata.recordRejoin(startMark.rejoin());
-      metadata.setStartMark(startMark);
-      lastUnvotableTerm = terms.getTerm();
-      repair = null;
-    }
-    if (rejoinEntry != null
-        && rejoinEntry.term() >= metadata.getEpoch().term()
-        && local.log().contains(rejoinEntry)
-        && local.disk().getDurableIndex() >= rejoinEntry.index()) {
-      metadata.recordRejoin(rejoinEntry);
+  }
+
+  private void completeRepair(RollbackRepair repair) {
+    terms.observeTerm(repair.getLostMetadata().getTerm());
+    metadata.restoreLostFields(repair.getLostMetadata());
+    lifeCycle.completeRepair(repair.getLostMark());
+    lastUnvotableTerm = terms.getTerm();
+  }
+
+  private void promoteIfRejoined() {
+    LogPosition entry = rejoinEntry;
+    if (entry != null
+        && entry.term() >= metadata.getEpoch().term()
+        && local.log().contains(entry)
+        && local.disk().getDurableIndex() >= entry.index()) {
       verification.recordRejoin();
-      rejoinPending = true;
       // The lost disk may have voted in the rejoin entry's term.
-      lastUnvotableTerm = Math.max(lastUnvotableTerm, rejoinEntry.term());
-      startPromotion(ProtocolEvent.REJOINED, "at index " + rejoinEntry.index());
-    } else if (!metadata.isRejoinRequired() && verification.isSufficient()) {
-      startPromotion(
-          ProtocolEvent.DISK_VOUCHED_FOR, "by " + verification.countRepliedPeers() + " peers");
+      lastUnvotableTerm = Math.max(lastUnvotableTerm, entry.term());
+      lifeCycle.startPromotion(
+          entry, () -> context.reportEvent(ProtocolEvent.REJOINED, "at index " + entry.index()));
     }
   }
 
-  private void startPromotion(ProtocolEvent event, String detail) {
-    promotionStarted = true;
-    repair = null;
-    metadata.setStartMark(null);
-    int earlierDemotionCount = demotionCount;
-    local
-        .disk()
-        .runWhenDurable(
-            () -> {
-              if (demotionCount == earlierDemotionCount) {
-                rejoinPending = false;
-                voter = true;
-                context.reportEvent(event, detail);
-              }
-            });
-  }
-
-  private void demoteToLearner() {
-    startMark = getMark();
-    metadata.setStartMark(startMark);
-    voter = false;
-    promotionStarted = false;
-    rejoinPending = false;
-    rejoinEntry = null;
-    repair = null;
-    demotionCount++;
+  private void promoteIfVerified() {
+    if (lifeCycle.getState() instanceof DiskState.Verifying && verification.isSufficient()) {
+      String detail = "by " + verification.countRepliedPeers() + " peers";
+      lifeCycle.startPromotion(
+          null, () -> context.reportEvent(ProtocolEvent.DISK_VOUCHED_FOR, detail));
+    }
   }
 
   private void flagDisk(String reason) {
-    demoteToLearner();
-    metadata.flagDisk();
+    lifeCycle.flagDisk();
+    rejoinEntry = null;
     context.reportEvent(ProtocolEvent.DISK_FLAGGED, reason);
   }
 }
