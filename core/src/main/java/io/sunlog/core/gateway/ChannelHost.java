@@ -7,6 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link RequestChannel} with its own thread and the protocol thread. */
 public interface ChannelHost {
+  /** What a channel has done with a batch of writes, or with a part of its results. */
+  enum BatchStage {
+    CLOSED,
+    APPLIED,
+    DELIVERED
+  }
+
   /** Arranges a later call of {@link RequestChannel#flushBatches}. */
   void scheduleFlush();
 
@@ -31,6 +38,9 @@ public interface ChannelHost {
 
   /** Counts a request that ended with an unknown {@code outcome}, or an expired session. */
   default void recordUnknownOutcome(Outcome outcome) {}
+
+  /** Traces the batch that first had {@code number} in its origin. Any thread may call it. */
+  default void recordBatchStage(BatchStage stage, long number, int commandCount) {}
 
   /** Handles an exception from an {@link OutcomeListener}. */
   default void handleListenerFailure(RuntimeException failure) {

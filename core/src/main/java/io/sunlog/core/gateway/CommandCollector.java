@@ -63,6 +63,7 @@ final class CommandCollector {
   void closeBatches(Consumer<PendingBatch> sink) {
     for (OpenBatch batch : openBatches) {
       CommandBatch commands = batch.builder.build(intake.createOrigin());
+      batch.waiters.recordClosedBatch(commands.getOrigin().number());
       intake.loadMeter.recordWrites(commands);
       intake.scopeMeter.recordWrites(commands, scopeMachine);
       sink.accept(new PendingCommandBatch(commands, batch.maxIssueIndex, batch.waiters));

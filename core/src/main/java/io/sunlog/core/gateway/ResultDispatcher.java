@@ -70,6 +70,10 @@ final class ResultDispatcher {
     return host.getQueryRunner();
   }
 
+  void recordBatchStage(ChannelHost.BatchStage stage, long number, int commandCount) {
+    host.recordBatchStage(stage, number, commandCount);
+  }
+
   boolean isFull() {
     return intake.queuedResultBytes.getBytes() > 2 * intake.maxResultBytes;
   }
@@ -182,6 +186,7 @@ final class ResultDispatcher {
       } finally {
         finishBatch(queue, queued, offset);
       }
+      queued.waiters().recordStage(ChannelHost.BatchStage.DELIVERED);
     }
   }
 

@@ -22,6 +22,9 @@ final class Waiters implements ResultSink {
 
   private int count;
 
+  /** The number of a closed batch of writes, and otherwise -1. */
+  private long batchNumber = -1;
+
   Waiters(ResultDispatcher dispatcher) {
     this.dispatcher = dispatcher;
   }
@@ -34,6 +37,17 @@ final class Waiters implements ResultSink {
     identifiers[2 * count] = requestId;
     identifiers[2 * count + 1] = sequence;
     listeners[count++] = listener;
+  }
+
+  void recordClosedBatch(long number) {
+    batchNumber = number;
+    recordStage(ChannelHost.BatchStage.CLOSED);
+  }
+
+  void recordStage(ChannelHost.BatchStage stage) {
+    if (batchNumber >= 0) {
+      dispatcher.recordBatchStage(stage, batchNumber, count);
+    }
   }
 
   /** Returns whether the caller at {@code position} has left before its outcome. */
@@ -70,6 +84,7 @@ final class Waiters implements ResultSink {
 
   @Override
   public void acceptResults(ResultBatch results) {
+    recordStage(ChannelHost.BatchStage.APPLIED);
     dispatcher.queueResults(this, results);
   }
 

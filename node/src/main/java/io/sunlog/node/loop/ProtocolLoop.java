@@ -83,6 +83,7 @@ public final class ProtocolLoop {
   private final long startNanos = ProtocolClock.readNanos();
   private final BackgroundLogger logger;
   private final NodeCounters counters = new NodeCounters();
+  private final WriteTrace trace;
   private final DiskWorkers diskWorkers;
   private final FeedAccess feedAccess;
   private final SubmissionQueue submissions = new SubmissionQueue();
@@ -126,6 +127,7 @@ public final class ProtocolLoop {
     this.logger = logger;
     this.diskWorkers = diskWorkers;
     this.feedAccess = feedAccess;
+    trace = new WriteTrace(Boolean.getBoolean(WriteTrace.PROPERTY), options.replica().self());
 
     this.eventLoop =
         new ManualIoEventLoop(null, Sockets.createIoHandlerFactory()) {
@@ -158,6 +160,7 @@ public final class ProtocolLoop {
             submissions,
             eventLoop::wakeup,
             counters,
+            trace,
             this::logCallbackFailure);
     sharedChannel = new SharedChannel(channelPorts);
     this.bootId = options.replica().bootId();
@@ -218,6 +221,7 @@ public final class ProtocolLoop {
 
   /** Queues {@code event}. Any thread may call it. */
   public void completeDiskRequest(DiskEvent event) {
+    trace.recordDiskEvent(event);
     diskEvents.add(event);
     // No request waits for the feed, so the next tick is early enough.
     if (!(event instanceof DiskEvent.FeedAppended)) {
@@ -381,6 +385,7 @@ public final class ProtocolLoop {
     if (statusDue || deliveryDue) {
       statusDue = false;
       status = replica.getStatus();
+      trace.recordStatus(status);
     }
     if (deliveryDue) {
       sharedChannel.deliverResults();
@@ -446,11 +451,13 @@ public final class ProtocolLoop {
   private final class Ports implements Effects, TransportListener {
     @Override
     public void sendMessage(int recipients, Message message) {
+      trace.recordSentMessage(recipients, message);
       transport.sendMessage(recipients, message);
     }
 
     @Override
     public void submitDiskRequest(DiskRequest request) {
+      trace.recordDiskRequest(request);
       diskWorkers.submitRequest(request);
     }
 
@@ -467,6 +474,7 @@ public final class ProtocolLoop {
         return;
       }
       try {
+        trace.recordReceivedMessage(sender, message);
         replica.receiveMessage(sender, senderBootId, message, ProtocolClock.readClocks());
       } catch (RuntimeException | Error e) {
         // Netty would only close the connection, and keep a broken replica running.

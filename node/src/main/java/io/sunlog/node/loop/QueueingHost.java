@@ -23,6 +23,7 @@ abstract class QueueingHost implements ChannelHost {
       SubmissionQueue submissions,
       Runnable wakeUp,
       NodeCounters counters,
+      WriteTrace trace,
       Consumer<RuntimeException> failureLogger) {}
 
   final Ports ports;
@@ -48,6 +49,11 @@ abstract class QueueingHost implements ChannelHost {
   @Override
   public final void recordUnknownOutcome(Outcome outcome) {
     ports.counters().recordOutcome(outcome);
+  }
+
+  @Override
+  public final void recordBatchStage(BatchStage stage, long number, int commandCount) {
+    ports.trace().recordBatch(stage, number, commandCount);
   }
 
   @Override
