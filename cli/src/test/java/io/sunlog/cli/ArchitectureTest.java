@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
@@ -114,6 +115,19 @@ class ArchitectureTest {
         .resideInAPackage("io.sunlog.core.*..")
         .should()
         .resideInAnyPackage(usablePackages.toArray(String[]::new))
+        .check(CLASSES);
+  }
+
+  @Test
+  void noRuleOfTheProtocolReadsTelemetry() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.sunlog.core..")
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Tuner|ElectionHistory|PeerTable|HeartbeatExchange|Reporter|Message\\$Heartbeat)")
+        .should()
+        .callMethod(Message.Heartbeat.class, "telemetry")
         .check(CLASSES);
   }
 

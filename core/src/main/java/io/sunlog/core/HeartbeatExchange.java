@@ -172,7 +172,7 @@ record HeartbeatExchange(
     Message.Heartbeat heartbeat = reporter.createHeartbeat();
     context.multicastMessage(context.getPeerSet(), heartbeat);
     recovery.getWitnesses().recordSentHeartbeat(heartbeat);
-    peers.recordOwnLoad(heartbeat.load());
+    peers.recordOwnLoad(heartbeat.telemetry().load());
     leases.recordHeartbeat(leaderRole.renewGrants());
   }
 

@@ -11,7 +11,7 @@ import io.sunlog.core.execution.Snapshotter;
 import io.sunlog.core.gateway.Router;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
@@ -64,10 +64,12 @@ record Reporter(
         local.metadata().getEpoch(),
         local.terms().getTerm(),
         context.getNowNanos(),
+        local.terms().hasRecentLeaderMessage() ? local.terms().getLeader() : Membership.NO_REPLICA,
         leaderRole.isLeading() ? Math.max(1, local.log().getCorrectedLogTimeMillis()) : 0,
         recovery.getVoterState(),
         recovery.getMark(),
         local.log().getLastPosition(),
+        local.log().getCommitIndex(),
         recovery.getWitnesses().updateCommitPosition(),
         recovery.getBootstrap().isDurablyPermitted(),
         local.disk().isStalled(),
@@ -81,20 +83,20 @@ record Reporter(
         local.peers().getAllJittersMillis(),
         local.peers().getStreamsId(),
         local.disk().getSyncMicros(),
-        loadMeter.sampleLoad(),
-        new MonitoringReport(
-            local.terms().hasRecentLeaderMessage()
-                ? local.terms().getLeader()
-                : Membership.NO_REPLICA,
-            local.log().getCommitIndex(),
-            leases.holdsTermLease(),
-            measurements.requests().countReads(),
-            loadMeter.getFailedCount(),
-            local.disk().getMinWriteMicros(),
-            local.elections().getLeaderLoss(),
-            local.elections().getElectionsToReport()),
         feedHistory.getReportedCoverage(),
-        stateComparison.getDigest());
+        stateComparison.getDigest(),
+        createTelemetry(measurements));
+  }
+
+  private Telemetry createTelemetry(Measurements measurements) {
+    return new Telemetry(
+        loadMeter.sampleLoad(),
+        leases.holdsTermLease(),
+        measurements.requests().countReads(),
+        loadMeter.getFailedCount(),
+        local.disk().getMinWriteMicros(),
+        local.elections().getLeaderLoss(),
+        local.elections().getElectionsToReport());
   }
 
   ReplicaStatus createStatus(int pendingRequestCount) {
@@ -175,7 +177,7 @@ record Reporter(
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
       if (heartbeat != null && local.peers().isConnected(peer)) {
-        highest = Math.max(highest, heartbeat.monitoring().commitIndex());
+        highest = Math.max(highest, heartbeat.commitIndex());
       }
     }
     return highest;

@@ -227,6 +227,6 @@ public final class Tuner {
         eligibleLeader && !local.slowReplicas().hasLateResponses(peer),
         heartbeat.roundTripMicros(),
         heartbeat.syncMicros(),
-        heartbeat.load());
+        heartbeat.telemetry().load());
   }
 }

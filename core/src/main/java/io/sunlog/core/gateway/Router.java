@@ -127,7 +127,7 @@ public final class Router {
           && heartbeat.term() == local.terms().getTerm()
           && local.peers().isConnected(peer)
           && (peer != local.terms().getLeader() || lagging || contactLost)) {
-        reportedIndex = Math.max(reportedIndex, heartbeat.monitoring().commitIndex());
+        reportedIndex = Math.max(reportedIndex, heartbeat.commitIndex());
       }
     }
     return reportedIndex;
@@ -322,7 +322,7 @@ public final class Router {
             .isConnected(
                 peer,
                 heartbeat -> {
-                  int leader = heartbeat.monitoring().leader();
+                  int leader = heartbeat.leader();
                   return heartbeat.electable()
                       && leader != Membership.NO_REPLICA
                       && heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE;

@@ -68,8 +68,7 @@ public final class CertainPrefix {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
       if (heartbeat != null) {
         long commonIndex = log.findLastPossibleMatch(heartbeat.lastPosition());
-        certainIndex =
-            Math.max(certainIndex, Math.min(commonIndex, heartbeat.monitoring().commitIndex()));
+        certainIndex = Math.max(certainIndex, Math.min(commonIndex, heartbeat.commitIndex()));
       }
     }
     return log.findEntryStart(certainIndex + 1) - 1;

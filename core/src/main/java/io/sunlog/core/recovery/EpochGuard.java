@@ -106,7 +106,7 @@ public final class EpochGuard {
       return true;
     }
     Epoch.Relation relation = epoch.getRelationTo(metadata.getEpoch());
-    boolean hasLeader = heartbeat.monitoring().leader() != Membership.NO_REPLICA;
+    boolean hasLeader = heartbeat.leader() != Membership.NO_REPLICA;
     if (metadata.hasVotedForEpoch(epoch.getDerivedId())
         || (!hasData()
             && (hasLeader || relation == Epoch.Relation.DESCENDANT)

@@ -65,16 +65,16 @@ public final class OwnEntries implements LogListener {
       return false;
     }
     // A successor knows that this leadership's first entry is committed, so this is a predecessor.
-    if (heartbeat.monitoring().leader() == sender
+    if (heartbeat.leader() == sender
         && heartbeat.term() == lastPosition.term()
-        && heartbeat.monitoring().commitIndex() < firstIndex) {
+        && heartbeat.commitIndex() < firstIndex) {
       return false;
     }
     // A flagged peer can have lost the later term in which it learned its commit index.
     return heartbeat.lastPosition().isAfter(lastPosition)
         || (heartbeat.term() == lastPosition.term()
             && heartbeat.voterState() != VoterState.REJOIN_REQUIRED
-            && heartbeat.monitoring().commitIndex() > findBindingPosition().index());
+            && heartbeat.commitIndex() > findBindingPosition().index());
   }
 
   @Override

@@ -172,8 +172,7 @@ public final class RevertDetector implements LogListener {
     if (start == null) {
       connectedSinceTakeover = false;
       start = new PeerStart();
-      start.needsLogComparison =
-          heartbeat.lastPosition().index() > heartbeat.monitoring().commitIndex();
+      start.needsLogComparison = heartbeat.lastPosition().index() > heartbeat.commitIndex();
       starts.put(senderBootId, start);
       if (starts.size() > MAX_START_COUNT) {
         starts.pollFirstEntry();

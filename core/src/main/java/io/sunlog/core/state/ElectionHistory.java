@@ -5,7 +5,7 @@ import io.sunlog.core.model.message.Election;
 import io.sunlog.core.model.message.LeaderLoss;
 import io.sunlog.core.model.message.LinkEvent;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
@@ -54,7 +54,7 @@ public final class ElectionHistory implements ElectionHistoryView {
 
   /** Takes a heartbeat that the peer table has recorded. */
   public void recordHeartbeat(int sender, Message.Heartbeat heartbeat) {
-    heartbeat.monitoring().elections().forEach(this::addElection);
+    heartbeat.telemetry().elections().forEach(this::addElection);
     if (bootIds[sender] != peers.getBootId(sender)) {
       bootIds[sender] = peers.getBootId(sender);
       sinceChange.restart();
@@ -105,7 +105,7 @@ public final class ElectionHistory implements ElectionHistoryView {
     LeaderLoss latest = observer.describeLossAtWin();
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
-      LeaderLoss loss = heartbeat == null ? null : heartbeat.monitoring().leaderLoss();
+      LeaderLoss loss = heartbeat == null ? null : heartbeat.telemetry().leaderLoss();
       if (loss != null && peers.isConnected(peer) && isClearlyLater(loss, latest)) {
         latest = loss;
       }
@@ -122,7 +122,7 @@ public final class ElectionHistory implements ElectionHistoryView {
   private int countReports(int leader, LeaderLoss.Cause cause) {
     return peers.countConnectedPeers(
         heartbeat -> {
-          LeaderLoss loss = heartbeat.monitoring().leaderLoss();
+          LeaderLoss loss = heartbeat.telemetry().leaderLoss();
           return loss != null && loss.leader() == leader && loss.cause() == cause;
         });
   }
@@ -144,7 +144,7 @@ public final class ElectionHistory implements ElectionHistoryView {
       }
       return;
     }
-    if (entriesByTerm.size() > MonitoringReport.MAX_ELECTION_COUNT) {
+    if (entriesByTerm.size() > Telemetry.MAX_ELECTION_COUNT) {
       entriesByTerm.pollFirstEntry();
     }
     sinceChange.restart();

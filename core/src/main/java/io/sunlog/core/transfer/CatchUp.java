@@ -102,7 +102,7 @@ public final class CatchUp {
                     peer,
                     heartbeat ->
                         !heartbeat.diskStalled()
-                            && heartbeat.monitoring().commitIndex() > local.log().getCommitIndex());
+                            && heartbeat.commitIndex() > local.log().getCommitIndex());
     if (source == Membership.NO_REPLICA || !hasMoreCommits.test(source)) {
       snapshotInstalled = false;
       urgent = true;
@@ -126,8 +126,7 @@ public final class CatchUp {
       int nextSource = findSource();
       if (nextSource != Membership.NO_REPLICA
           && peers.isConnected(
-              nextSource,
-              heartbeat -> heartbeat.monitoring().commitIndex() > local.log().getCommitIndex())) {
+              nextSource, heartbeat -> heartbeat.commitIndex() > local.log().getCommitIndex())) {
         requestedByLeader = false;
         snapshotInstalled = false;
         urgent = false;
@@ -262,7 +261,7 @@ public final class CatchUp {
   private boolean isLastResortSource(Message.Heartbeat heartbeat) {
     return followsUnreachableLeader(heartbeat)
         && !heartbeat.diskStalled()
-        && heartbeat.monitoring().commitIndex() > local.log().getCommitIndex();
+        && heartbeat.commitIndex() > local.log().getCommitIndex();
   }
 
   private boolean isAhead(Message.Heartbeat heartbeat) {
@@ -272,7 +271,7 @@ public final class CatchUp {
   }
 
   private boolean followsUnreachableLeader(Message.Heartbeat heartbeat) {
-    int leader = heartbeat.monitoring().leader();
+    int leader = heartbeat.leader();
     return (heartbeat.serving() || heartbeat.electable())
         && heartbeat.term() == local.terms().getTerm()
         && leader != Membership.NO_REPLICA
@@ -341,8 +340,7 @@ public final class CatchUp {
       return false;
     }
     // If more sources are slow than can be faulty, this replica's own link is the limit.
-    return lagTrend.checkIncrease(
-            heartbeat.monitoring().commitIndex() - local.log().getCommitIndex())
+    return lagTrend.checkIncrease(heartbeat.commitIndex() - local.log().getCommitIndex())
         && lagIncreaseCount++ < context.getMembership().getToleratedFailures();
   }
 }

@@ -39,7 +39,7 @@ record MessageValidator(int replicaCount) {
       case Message.Heartbeat heartbeat ->
           checkEqual(
               "strategyReadCounts.size",
-              heartbeat.monitoring().strategyReadCounts().length,
+              heartbeat.telemetry().strategyReadCounts().length,
               ReadStrategy.values().length);
       case Message.DemandReport(ScopeDemand demand) -> {
         checkEqual("readCounts.size", demand.readCounts().length, demand.scopes().length);

@@ -24,9 +24,9 @@ import io.sunlog.core.model.message.ElectionState;
 import io.sunlog.core.model.message.FastBallot;
 import io.sunlog.core.model.message.LeaderLoss;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.MonitoringReport;
 import io.sunlog.core.model.message.PeerEvidence;
 import io.sunlog.core.model.message.Proposal;
+import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.message.VersionReport;
 import io.sunlog.core.model.message.VoterState;
@@ -257,10 +257,12 @@ public final class MessageGenerator {
             random.longs(random.nextInt(Epoch.MAX_ANCESTOR_COUNT + 1)).boxed().toList()),
         nextCount(),
         random.nextLong(),
+        random.nextInt(-1, replicaCount),
         nextCount(),
         nextElement(VoterState.values()),
         nextMark(),
         nextPosition(),
+        nextCount(),
         nextPosition(),
         random.nextBoolean(),
         random.nextBoolean(),
@@ -277,6 +279,19 @@ public final class MessageGenerator {
         IntStream.generate(this::nextSmallCount).limit(replicaCount).toArray(),
         random.nextLong(),
         nextSmallCount(),
+        new FeedCoverage(
+            1L + nextSmallCount(),
+            1L + nextSmallCount(),
+            nextSmallCount(),
+            nextIndexSet(),
+            nextIndexSet(),
+            nextCount()),
+        random.nextLong(),
+        nextTelemetry());
+  }
+
+  private Telemetry nextTelemetry() {
+    return new Telemetry(
         new GatewayLoad(
             random.nextLong(),
             nextCount(),
@@ -292,27 +307,12 @@ public final class MessageGenerator {
             nextCount(),
             nextCount(),
             nextCount()),
-        nextMonitoringReport(),
-        new FeedCoverage(
-            1L + nextSmallCount(),
-            1L + nextSmallCount(),
-            nextSmallCount(),
-            nextIndexSet(),
-            nextIndexSet(),
-            nextCount()),
-        random.nextLong());
-  }
-
-  private MonitoringReport nextMonitoringReport() {
-    return new MonitoringReport(
-        random.nextInt(-1, replicaCount),
-        nextCount(),
         random.nextBoolean(),
         LongStream.generate(this::nextCount).limit(ReadStrategy.values().length).toArray(),
         nextCount(),
         nextCount(),
         random.nextBoolean() ? null : nextLeaderLoss(),
-        IntStream.range(0, random.nextInt(MonitoringReport.MAX_ELECTION_COUNT + 1))
+        IntStream.range(0, random.nextInt(Telemetry.MAX_ELECTION_COUNT + 1))
             .mapToObj(
                 _ ->
                     new Election(

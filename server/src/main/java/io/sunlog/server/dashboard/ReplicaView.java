@@ -53,7 +53,7 @@ record ReplicaView(
               Responses.formatName(ReplicaState.classifyReplica(status, replica)),
               quorum.contains(replica),
               status.isRestartSafe(replica),
-              heartbeat != null && heartbeat.monitoring().termLease(),
+              heartbeat != null && heartbeat.telemetry().termLease(),
               peer.lagEntries(),
               heartbeat == null || heartbeat.diskStalled()
                   ? null

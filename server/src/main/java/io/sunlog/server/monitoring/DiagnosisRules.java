@@ -130,8 +130,7 @@ final class DiagnosisRules {
 
   private int findProxiedLeader() {
     Message.Heartbeat proxy = getHeartbeat(status.proxy());
-    int leader =
-        proxy != null && proxy.serving() ? proxy.monitoring().leader() : Membership.NO_REPLICA;
+    int leader = proxy != null && proxy.serving() ? proxy.leader() : Membership.NO_REPLICA;
     return disconnected.contains(leader) ? leader : Membership.NO_REPLICA;
   }
 
@@ -139,7 +138,7 @@ final class DiagnosisRules {
   private boolean isAwaitingRejoins() {
     Message.Heartbeat leader = getHeartbeat(status.leader());
     return leader != null
-        && leader.monitoring().leader() == status.leader()
+        && leader.leader() == status.leader()
         && leader.term() == leader.epoch().term()
         && findReplicas(DISK_FLAGGED).size() > membership.getToleratedFailures();
   }

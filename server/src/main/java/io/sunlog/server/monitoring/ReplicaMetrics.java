@@ -170,7 +170,7 @@ final class ReplicaMetrics {
 
   private void writeRequests() {
     Message.Heartbeat heartbeat = status.peers().get(status.self()).heartbeat();
-    GatewayLoad load = heartbeat == null ? GatewayLoad.NONE : heartbeat.load();
+    GatewayLoad load = heartbeat == null ? GatewayLoad.NONE : heartbeat.telemetry().load();
     var arrivals =
         metrics.createCounter("requests", "Reads and writes of this replica's own clients.");
     long readCount = load.readCount() + node.getCounters().getCallerRefusalCount(false);
@@ -185,7 +185,7 @@ final class ReplicaMetrics {
     metrics
         .createCounter(
             "failed_requests", "Own clients' reads and writes that got the outcome unknown.")
-        .addSeries(heartbeat == null ? 0 : heartbeat.monitoring().failedRequestCount());
+        .addSeries(heartbeat == null ? 0 : heartbeat.telemetry().failedRequestCount());
     var tokenReads =
         metrics.createCounter(
             "reads", "Reads of this replica's own clients, by whether a clock token was usable.");

@@ -41,7 +41,7 @@ public enum ReplicaState {
     } else if (heartbeat.serving()) {
       return FOLLOWER;
     }
-    return heartbeat.monitoring().leader() == Membership.NO_REPLICA ? NO_LEADER : NOT_READY;
+    return heartbeat.leader() == Membership.NO_REPLICA ? NO_LEADER : NOT_READY;
   }
 
   private static boolean isReachedByPeer(ReplicaStatus status, int replica) {

@@ -62,7 +62,7 @@ record SlowDisks(
           && !heartbeat.diskStalled()
           && roundTripMicros[replica] != Observation.UNREACHABLE) {
         voters.add(
-            new Voter(replica, roundTripMicros[replica], heartbeat.monitoring().minWriteMicros()));
+            new Voter(replica, roundTripMicros[replica], heartbeat.telemetry().minWriteMicros()));
       }
     }
     return voters;

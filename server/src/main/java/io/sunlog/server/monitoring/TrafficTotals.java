@@ -27,8 +27,8 @@ record TrafficTotals(
   /** Returns null if no time passed between the heartbeats, or their counters were reset. */
   static @Nullable TrafficTotals subtractHeartbeats(
       Message.Heartbeat laterHeartbeat, Message.Heartbeat earlierHeartbeat) {
-    GatewayLoad later = laterHeartbeat.load();
-    GatewayLoad earlier = earlierHeartbeat.load();
+    GatewayLoad later = laterHeartbeat.telemetry().load();
+    GatewayLoad earlier = earlierHeartbeat.telemetry().load();
     double seconds = (later.sampleNanos() - earlier.sampleNanos()) / 1e9;
     if (seconds <= 0
         || later.readCount() < earlier.readCount()
@@ -40,16 +40,16 @@ record TrafficTotals(
         (later.writeCount() - earlier.writeCount()) / seconds,
         (later.answeredReadCount() - earlier.answeredReadCount()) / seconds,
         (later.answeredWriteCount() - earlier.answeredWriteCount()) / seconds,
-        (laterHeartbeat.monitoring().failedRequestCount()
-                - earlierHeartbeat.monitoring().failedRequestCount())
+        (laterHeartbeat.telemetry().failedRequestCount()
+                - earlierHeartbeat.telemetry().failedRequestCount())
             / seconds,
         later.answeredReadCount() - earlier.answeredReadCount(),
         later.readLatencySumMicros() - earlier.readLatencySumMicros(),
         later.answeredWriteCount() - earlier.answeredWriteCount(),
         later.writeLatencySumMicros() - earlier.writeLatencySumMicros(),
         combineCounts(
-            laterHeartbeat.monitoring().strategyReadCounts(),
-            earlierHeartbeat.monitoring().strategyReadCounts(),
+            laterHeartbeat.telemetry().strategyReadCounts(),
+            earlierHeartbeat.telemetry().strategyReadCounts(),
             Math::subtractExact));
   }
 

@@ -11,7 +11,7 @@ import io.sunlog.core.model.message.Candidacy;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.ElectionState;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
 import io.sunlog.core.state.Drain;
@@ -89,10 +89,12 @@ class StalledDiskReadinessTest {
             Epoch.createRoot(1, 1),
             1,
             0,
+            /* leader= */ 0,
             0,
             VoterState.VOTER,
             DurableWatermark.NONE,
             LogPosition.ORIGIN,
+            /* commitIndex= */ 0,
             LogPosition.ORIGIN,
             false,
             diskStalled,
@@ -106,10 +108,9 @@ class StalledDiskReadinessTest {
             new int[9],
             0,
             0,
-            GatewayLoad.NONE,
-            new MonitoringReport(0, 0, true, new long[4], 0, 0, null, List.of()),
             FeedCoverage.EMPTY,
-            /* stateDigest= */ 0);
+            /* stateDigest= */ 0,
+            new Telemetry(GatewayLoad.NONE, true, new long[4], 0, 0, null, List.of()));
     return new ReplicaStatus.PeerStatus(true, true, 0, 0, 0, heartbeat);
   }
 }

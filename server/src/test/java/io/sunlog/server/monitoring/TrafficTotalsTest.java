@@ -9,7 +9,7 @@ import io.sunlog.core.model.message.Candidacy;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.ElectionState;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.tuning.GatewayLoad;
 import java.util.List;
@@ -62,10 +62,12 @@ class TrafficTotalsTest {
         Epoch.createRoot(1, 1),
         1,
         0,
+        /* leader= */ 0,
         0,
         VoterState.VOTER,
         DurableWatermark.NONE,
         LogPosition.ORIGIN,
+        /* commitIndex= */ 0,
         LogPosition.ORIGIN,
         false,
         false,
@@ -79,10 +81,9 @@ class TrafficTotalsTest {
         new int[1],
         0,
         0,
-        load,
-        new MonitoringReport(
-            0, 0, true, new long[] {readCount, 0, 0, 0}, readCount / 10, 0, null, List.of()),
         FeedCoverage.EMPTY,
-        /* stateDigest= */ 0);
+        /* stateDigest= */ 0,
+        new Telemetry(
+            load, true, new long[] {readCount, 0, 0, 0}, readCount / 10, 0, null, List.of()));
   }
 }

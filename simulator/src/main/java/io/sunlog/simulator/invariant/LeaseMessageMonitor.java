@@ -46,7 +46,7 @@ final class LeaseMessageMonitor {
     switch (message) {
       case Message.Heartbeat heartbeat -> {
         shownTerm = Math.max(shownTerm, heartbeat.term());
-        if (heartbeat.load().waitingRegionalReadCount() > 0) {
+        if (heartbeat.telemetry().load().waitingRegionalReadCount() > 0) {
           coverage.countState(RareState.CONFLICTING_REGIONAL_READ);
         }
       }

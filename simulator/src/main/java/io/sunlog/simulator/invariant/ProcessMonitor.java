@@ -284,8 +284,8 @@ public final class ProcessMonitor {
   private void observeHeartbeat(Message.Heartbeat heartbeat) {
     disk.observeMark(heartbeat.mark());
     promotion.observeSentHeartbeat(heartbeat);
-    if (heartbeat.load().conflictingReadCount() > conflictingReadCount) {
-      conflictingReadCount = heartbeat.load().conflictingReadCount();
+    if (heartbeat.telemetry().load().conflictingReadCount() > conflictingReadCount) {
+      conflictingReadCount = heartbeat.telemetry().load().conflictingReadCount();
       coverage.countState(RareState.CONFLICTING_QUORUM_READ);
     }
   }

@@ -88,7 +88,7 @@ class GatewayBatchTest extends Scenario {
     }
     cluster.runFor(ofSeconds(1));
 
-    GatewayLoad load = ((Message.Heartbeat) heartbeats.getLast().message()).load();
+    GatewayLoad load = ((Message.Heartbeat) heartbeats.getLast().message()).telemetry().load();
     assertThat(load.readCount()).isEqualTo(3L * SmallLimits.PENDING_REQUESTS);
     assertThat(load.refusedCount()).isEqualTo(2L * SmallLimits.PENDING_REQUESTS);
   }

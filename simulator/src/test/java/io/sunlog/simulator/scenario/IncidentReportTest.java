@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.sunlog.core.model.message.Election;
 import io.sunlog.core.model.message.LeaderLoss.Cause;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.MonitoringReport;
+import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.state.ReplicaStatus;
@@ -40,7 +40,7 @@ class IncidentReportTest extends Scenario {
     }
     assertThat(cluster.findLeader()).isEqualTo(FRANKFURT_1);
     assertLatestElection(Membership.NO_REPLICA, Cause.STARTUP, getAllReplicas());
-    assertThat(getHeartbeat(LONDON_1, TOKYO_1).monitoring().elections()).isEmpty();
+    assertThat(getHeartbeat(LONDON_1, TOKYO_1).telemetry().elections()).isEmpty();
   }
 
   @Test
@@ -106,14 +106,15 @@ class IncidentReportTest extends Scenario {
     cluster.runFor(ofSeconds(6));
 
     Message.Heartbeat after = getHeartbeat(VIRGINIA_1, LONDON_1);
-    assertThat(after.load().answeredWriteCount()).isEqualTo(before.load().answeredWriteCount());
-    assertThat(after.monitoring().failedRequestCount())
+    assertThat(after.telemetry().load().answeredWriteCount())
+        .isEqualTo(before.telemetry().load().answeredWriteCount());
+    assertThat(after.telemetry().failedRequestCount())
         .isPositive()
         .isEqualTo(
-            after.load().readCount()
-                + after.load().writeCount()
-                - after.load().answeredReadCount()
-                - after.load().answeredWriteCount());
+            after.telemetry().load().readCount()
+                + after.telemetry().load().writeCount()
+                - after.telemetry().load().answeredReadCount()
+                - after.telemetry().load().answeredWriteCount());
     assertThat(getStates(getReplicasExcept(ASIA))).containsOnly(State.NO_QUORUM);
     assertThat(getDiagnosis(LONDON_1).advice())
         .startsWith("Bring back at least 1 of tokyo-1, tokyo-2 and seoul-1,");
@@ -208,7 +209,7 @@ class IncidentReportTest extends Scenario {
   void historyKeepsOnlyTheLatestElections() {
     startCluster();
 
-    for (int count = 0; count < MonitoringReport.MAX_ELECTION_COUNT; count++) {
+    for (int count = 0; count < Telemetry.MAX_ELECTION_COUNT; count++) {
       getReplica(cluster.findLeader()).restartProcess();
       awaitElection();
       cluster.awaitReady();
@@ -216,9 +217,9 @@ class IncidentReportTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(cluster.getStatus(LONDON_1).elections())
-        .hasSize(MonitoringReport.MAX_ELECTION_COUNT)
+        .hasSize(Telemetry.MAX_ELECTION_COUNT)
         .allMatch(election -> election.loss().cause() == Cause.LEADER_STOPPED);
-    assertThat(getHeartbeat(LONDON_1, SEOUL).monitoring().elections()).isEmpty();
+    assertThat(getHeartbeat(LONDON_1, SEOUL).telemetry().elections()).isEmpty();
   }
 
   @Test

@@ -94,10 +94,12 @@ final class Messages {
         epoch,
         heartbeat.term(),
         heartbeat.sentNanos(),
+        heartbeat.leader(),
         heartbeat.leaderLogTimeMillis(),
         heartbeat.voterState(),
         heartbeat.mark(),
         heartbeat.lastPosition(),
+        heartbeat.commitIndex(),
         heartbeat.commitPosition(),
         heartbeat.bootstrapPermitted(),
         heartbeat.diskStalled(),
@@ -111,9 +113,8 @@ final class Messages {
         heartbeat.jitterMillis(),
         heartbeat.streamsId(),
         heartbeat.syncMicros(),
-        heartbeat.load(),
-        heartbeat.monitoring(),
         heartbeat.feed(),
-        heartbeat.stateDigest());
+        heartbeat.stateDigest(),
+        heartbeat.telemetry());
   }
 }

@@ -127,9 +127,7 @@ public final class Follower {
             .peers()
             .isConnected(
                 sender,
-                heartbeat ->
-                    heartbeat.term() == terms.getTerm()
-                        && heartbeat.monitoring().leader() == sender)) {
+                heartbeat -> heartbeat.term() == terms.getTerm() && heartbeat.leader() == sender)) {
       terms.recordLeaderMessage();
       pendingReplyRecipients |= ReplicaSets.of(sender);
     }

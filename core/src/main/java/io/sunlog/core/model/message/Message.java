@@ -12,7 +12,6 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.model.support.Wire;
 import io.sunlog.core.tuning.Controller;
-import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
@@ -49,10 +48,13 @@ public sealed interface Message {
   sealed interface FeedMessage extends Message {}
 
   /**
-   * Every replica's periodic report to every other.
+   * Every replica's periodic report to every other. The protocol acts on all but {@code telemetry}.
    *
+   * @param leader the leader that the sender is in contact with, or {@link
+   *     io.sunlog.core.model.quorum.Membership#NO_REPLICA}
    * @param leaderLogTimeMillis 0, or the log time of a sender that leads, less any gain that it has
    *     yet to discard
+   * @param commitIndex the last committed index of the sender's own log
    * @param commitPosition the highest that the sender has reached or was told; its log may end
    *     before it
    * @param bootstrapPermitted whether the sender could vote in a bootstrap, now or after a restart
@@ -73,10 +75,12 @@ public sealed interface Message {
       Epoch epoch,
       long term,
       @Wire.Fixed long sentNanos,
+      @Wire.ReplicaIndex(optional = true) int leader,
       long leaderLogTimeMillis,
       VoterState voterState,
       DurableWatermark mark,
       LogPosition lastPosition,
+      long commitIndex,
       LogPosition commitPosition,
       boolean bootstrapPermitted,
       boolean diskStalled,
@@ -90,10 +94,9 @@ public sealed interface Message {
       @Wire.PerReplica int[] jitterMillis,
       @Wire.Fixed long streamsId,
       @Wire.Signed int syncMicros,
-      GatewayLoad load,
-      MonitoringReport monitoring,
       FeedCoverage feed,
-      @Wire.Signed long stateDigest)
+      @Wire.Signed long stateDigest,
+      Telemetry telemetry)
       implements Message {
     public Candidacy getCandidacy(int sender) {
       return new Candidacy(sender, lastPosition, leaderDistanceMillis);

@@ -120,7 +120,7 @@ public final class PeerTable implements PeerView {
       peer.heartbeat = heartbeat;
       peer.heartbeatCount++;
       peer.heartbeatArrivalNanos = context.getNowNanos();
-      requestRates.recordLoad(sender, heartbeat.load());
+      requestRates.recordLoad(sender, heartbeat.telemetry().load());
     }
   }
 

@@ -1,16 +1,15 @@
 package io.sunlog.core.model.message;
 
-import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Wire;
+import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.ReadStrategy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a heartbeat that operators see. Safety does not depend on it, but an empty disk
- * enters the epoch of a sender that has a {@code leader}.
+ * The part of a heartbeat that operators, the controller and pacing use. No election, commit, read,
+ * recovery or verdict on a replica's health depends on it.
  *
- * @param leader the leader that the sender is in contact with, or {@link Membership#NO_REPLICA}
  * @param termLease whether the sender holds a term lease
  * @param strategyReadCounts the reads that it answered, for each {@link ReadStrategy} in order
  * @param failedRequestCount the reads and writes of its own clients that got an unknown outcome
@@ -18,14 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param leaderLoss null while it is in contact with a leader, and before its first
  * @param elections empty unless a peer may lack one of them
  */
-public record MonitoringReport(
-    @Wire.ReplicaIndex(optional = true) int leader,
-    long commitIndex,
+public record Telemetry(
+    GatewayLoad load,
     boolean termLease,
     long[] strategyReadCounts,
     long failedRequestCount,
     long minWriteMicros,
     @Nullable LeaderLoss leaderLoss,
-    @Wire.Size(max = MonitoringReport.MAX_ELECTION_COUNT) List<Election> elections) {
+    @Wire.Size(max = Telemetry.MAX_ELECTION_COUNT) List<Election> elections) {
   public static final int MAX_ELECTION_COUNT = 8;
 }
