@@ -14,14 +14,8 @@ import java.util.Arrays;
  * up-to-date position that they report. A rollback can have lost any entry up to there.
  */
 final class DiskVerification {
-  /** How long after its start a replica waits for all peers. */
-  static final long ALL_PEERS_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
-
   /** How long after its start a replica waits for the holders of the entries that it may lack. */
   static final long HOLDER_TIMEOUT_NANOS = 4000 * Timeouts.MILLISECOND;
-
-  /** The time without a reply after which a peer with the required position counts as failed. */
-  private static final long HOLDER_SILENCE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -102,7 +96,7 @@ final class DiskVerification {
     int requiredCount =
         context.getMembership().getElectionQuorum() - (!strict && hasHolderWaitEnded() ? 1 : 0);
     return !metadata.isCopied()
-        && clock.getElapsedNanos() >= ALL_PEERS_TIMEOUT_NANOS
+        && clock.getElapsedNanos() >= Timeouts.CONNECT_TIMEOUT_NANOS
         && ReplicaSets.countMembers(reliablePeers) >= requiredCount;
   }
 
@@ -161,7 +155,7 @@ final class DiskVerification {
   }
 
   private boolean isReplying(int peer) {
-    return clock.getElapsedNanos() - replyNanos[peer] < HOLDER_SILENCE_TIMEOUT_NANOS
+    return clock.getElapsedNanos() - replyNanos[peer] < Timeouts.FAILURE_TIMEOUT_NANOS
         || !replyWaits[peer].hasEnded();
   }
 

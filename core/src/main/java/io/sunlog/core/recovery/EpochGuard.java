@@ -25,9 +25,6 @@ import java.util.function.IntConsumer;
  * then, and takes part only in elections by all replicas.
  */
 public final class EpochGuard {
-  /** Covers a leader's step-down and the election after it. */
-  private static final long IDENTIFICATION_TIMEOUT_NANOS = 3000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final TermState terms;
@@ -185,7 +182,7 @@ public final class EpochGuard {
       identificationStarted = true;
       sinceIdentificationStart.restart();
     }
-    return !sinceIdentificationStart.hasElapsed(IDENTIFICATION_TIMEOUT_NANOS);
+    return !sinceIdentificationStart.hasElapsed(Timeouts.LEADER_CHANGE_TIMEOUT_NANOS);
   }
 
   private void enterEpoch(Epoch epoch) {

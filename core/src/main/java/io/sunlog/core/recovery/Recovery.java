@@ -207,8 +207,7 @@ public final class Recovery implements LogListener {
     if (metadata.isRejoinRequired()) {
       return VoterState.REJOIN_REQUIRED;
     }
-    return sinceStart.hasElapsed(DiskVerification.ALL_PEERS_TIMEOUT_NANOS)
-            && !lifeCycle.isPromoted()
+    return sinceStart.hasElapsed(Timeouts.CONNECT_TIMEOUT_NANOS) && !lifeCycle.isPromoted()
         ? VoterState.UNVERIFIED
         : VoterState.VERIFYING;
   }
@@ -369,7 +368,7 @@ public final class Recovery implements LogListener {
       unreachableCommitReported = false;
       sinceCommitReachable.restart();
     } else if (!unreachableCommitReported
-        && sinceCommitReachable.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS)) {
+        && sinceCommitReachable.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS)) {
       unreachableCommitReported = true;
       LogPosition commit = metadata.getWitnessedCommit();
       context.reportEvent(

@@ -14,11 +14,6 @@ final class VerificationClock {
   /** A longer interval between two heartbeats of a peer was a loss of contact. */
   private static final long MAX_HEARTBEAT_GAP_NANOS = 1000 * Timeouts.MILLISECOND;
 
-  /**
-   * One heartbeat shows at most this much time, so that a jump of its sender's clock adds little.
-   */
-  private static final long MAX_NANOS_PER_HEARTBEAT = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
-
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceStart;
   private final long startRawNanos;
@@ -57,7 +52,9 @@ final class VerificationClock {
 
   /** Records the latest of the {@code heartbeatCount} heartbeats that {@code peer} has sent. */
   void recordHeartbeat(int peer, long bootId, long sentNanos, long heartbeatCount) {
-    long maxGapNanos = (heartbeatCount - heartbeatCounts[peer]) * MAX_NANOS_PER_HEARTBEAT;
+    // The bound for each heartbeat keeps a jump of its sender's clock from adding much.
+    long maxGapNanos =
+        (heartbeatCount - heartbeatCounts[peer]) * Timeouts.MAX_HEARTBEAT_INTERVAL_NANOS;
     heartbeatCounts[peer] = heartbeatCount;
     long gapNanos = sentNanos - lastSentNanos[peer];
     lastSentNanos[peer] = sentNanos;

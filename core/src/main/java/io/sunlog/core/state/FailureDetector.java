@@ -19,7 +19,6 @@ import io.sunlog.core.tuning.Observation;
  * leader's. See journal/failure-detector.md.
  */
 public final class FailureDetector implements FailureDetectorView {
-  private static final long SILENCE_TIMEOUT_NANOS = 250 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
 
   /** A longer tick is a stall of this host, which may have stalled the leader too. */
@@ -96,7 +95,7 @@ public final class FailureDetector implements FailureDetectorView {
       Message.Heartbeat previous = peers.getLastHeartbeat(sender);
       if (previous != null
           && peers.getBootId(sender) == bootId
-          && heartbeat.sentNanos() - previous.sentNanos() >= SILENCE_TIMEOUT_NANOS) {
+          && heartbeat.sentNanos() - previous.sentNanos() >= Timeouts.SUSPICION_TIMEOUT_NANOS) {
         sinceFalseSuspicion.restart();
       }
     }
@@ -144,7 +143,7 @@ public final class FailureDetector implements FailureDetectorView {
             && messageTerm == terms.getTerm()
             && silenceNanos < Timeouts.MAX_LEASE_NANOS
             && (hasProcessEnded(leader)
-                || (silenceNanos >= SILENCE_TIMEOUT_NANOS && isSilenceTooLong()))
+                || (silenceNanos >= Timeouts.SUSPICION_TIMEOUT_NANOS && isSilenceTooLong()))
         ? leader
         : Membership.NO_REPLICA;
   }
@@ -162,7 +161,7 @@ public final class FailureDetector implements FailureDetectorView {
   @Override
   public boolean areSuspicionsOverdue() {
     long arrivalNanos =
-        SILENCE_TIMEOUT_NANOS
+        Timeouts.SUSPICION_TIMEOUT_NANOS
             + computeTakeoverNanos()
             + peers.getLongestRoundTripNanos(context.getPeerSet())
             + Timeouts.HEARTBEAT_INTERVAL_NANOS;
@@ -178,7 +177,7 @@ public final class FailureDetector implements FailureDetectorView {
   public boolean isPromptVoter(int peer) {
     return peers.isHealthy(peer)
         && !ReplicaSets.contains(closedStreams | failedConnects, peer)
-        && peers.hasRepliedWithin(peer, SILENCE_TIMEOUT_NANOS)
+        && peers.hasRepliedWithin(peer, Timeouts.SUSPICION_TIMEOUT_NANOS)
         && peers.getRoundTripMicros(peer) * 1000L < Timeouts.CONTACT_TIMEOUT_NANOS;
   }
 
@@ -272,7 +271,7 @@ public final class FailureDetector implements FailureDetectorView {
   private void recordGap() {
     if (messageSender != terms.getLastMessageSender()) {
       longestGapNanos = 0;
-    } else if (silenceNanos > SILENCE_TIMEOUT_NANOS / 2
+    } else if (silenceNanos > Timeouts.SUSPICION_TIMEOUT_NANOS / 2
         && silenceNanos < Timeouts.MAX_LEASE_NANOS) {
       // The timeout is twice this gap, and must include the usual interval only once.
       long intervalNanos = Math.min(previousGapNanos, Timeouts.HEARTBEAT_INTERVAL_NANOS);
@@ -315,7 +314,7 @@ public final class FailureDetector implements FailureDetectorView {
   private boolean isSilenceTooLong() {
     long stallNanos = Math.max(computeSharedAllowanceNanos(), 2 * getLongestRecentGapNanos());
     int backoffFactor = sinceFalseSuspicion.hasElapsed(BACKOFF_DURATION_NANOS) ? 1 : 2;
-    long timeoutNanos = Math.max(backoffFactor * SILENCE_TIMEOUT_NANOS, stallNanos);
+    long timeoutNanos = Math.max(backoffFactor * Timeouts.SUSPICION_TIMEOUT_NANOS, stallNanos);
     return silenceNanos >= timeoutNanos + computeTakeoverNanos();
   }
 

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Classifies, for operators, the end of the last leader's messages. */
 final class LeaderLossObserver {
-  /** A shorter silence is a gap between the messages of an idle leader. */
-  private static final long MIN_SILENCE_NANOS = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
-
   private final ReplicaContext context;
   private final DiskView disk;
   private final TermView terms;
@@ -68,7 +65,8 @@ final class LeaderLossObserver {
     updateEvidence();
     int leader = terms.getLastMessageSender();
     long silenceNanos = terms.getLeaderSilenceNanos();
-    if (leader == Membership.NO_REPLICA || (silenceNanos < MIN_SILENCE_NANOS && !streamClosed)) {
+    if (leader == Membership.NO_REPLICA
+        || (silenceNanos < Timeouts.MAX_HEARTBEAT_INTERVAL_NANOS && !streamClosed)) {
       return null;
     }
     return new LeaderLoss(

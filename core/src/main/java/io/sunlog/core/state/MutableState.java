@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The states behind {@link LocalState}. Only the replica holds this record, and passes each state
- * to its owners. docs/internals/architecture.md lists them, and {@code StateOwnershipTest} enforces
- * that.
+ * to its owners. {@code StateOwnershipTest} lists them.
  */
 public record MutableState(
     ReplicatedLog log,

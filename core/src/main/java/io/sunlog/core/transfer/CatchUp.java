@@ -23,8 +23,6 @@ public final class CatchUp {
 
   private static final int MIN_URGENT_CHUNKS = 8;
 
-  private static final long CONNECT_PERIOD_NANOS = 1000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final Follower follower;
@@ -119,7 +117,7 @@ public final class CatchUp {
     if (!peers.hasConnectedPeer(this::followsUnreachableLeader)) {
       sinceLeaderConnected.restart();
     } else if (source == Membership.NO_REPLICA
-        && sinceLeaderConnected.hasElapsed(CONNECT_PERIOD_NANOS)) {
+        && sinceLeaderConnected.hasElapsed(Timeouts.CONNECT_TIMEOUT_NANOS)) {
       if (findSource() == Membership.NO_REPLICA) {
         failedSources = ReplicaSets.EMPTY;
       }
@@ -237,7 +235,7 @@ public final class CatchUp {
 
   /** Just after a start, the nearest follower may not have answered a heartbeat yet. */
   private boolean isEveryDistanceKnown() {
-    return sinceStart.hasElapsed(CONNECT_PERIOD_NANOS) || local.peers().areAllConnected();
+    return sinceStart.hasElapsed(Timeouts.CONNECT_TIMEOUT_NANOS) || local.peers().areAllConnected();
   }
 
   private boolean isLeader() {

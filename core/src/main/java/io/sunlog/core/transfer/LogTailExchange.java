@@ -29,8 +29,6 @@ public final class LogTailExchange {
   /** Also leaves the blocked voter the time to reach the other voters' logs. */
   private static final long UNBLOCKED_FETCH_DELAY_NANOS = 2500 * Timeouts.MILLISECOND;
 
-  private static final long RESPONSE_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final LogView log;
@@ -100,7 +98,7 @@ public final class LogTailExchange {
         && sinceProgress.restartIfElapsed(
             source == Membership.NO_REPLICA || !expectedPosition.equals(log.getLastPosition())
                 ? Timeouts.HEARTBEAT_INTERVAL_NANOS
-                : RESPONSE_TIMEOUT_NANOS)) {
+                : Timeouts.RESEND_INTERVAL_NANOS)) {
       askNextSource();
     }
   }

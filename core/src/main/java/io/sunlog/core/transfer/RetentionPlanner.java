@@ -15,12 +15,10 @@ import java.util.Arrays;
  *
  * <p>A replica is stale while it does not serve, or lacks the oldest records that it would keep.
  * While at most {@code f} are stale, each protects only the records that it stores, for {@link
- * #STALE_TIMEOUT_NANOS}. A disconnected one protects none once the others have evicted the records
- * after the end of its log.
+ * Timeouts#ABSENCE_TIMEOUT_NANOS}. A disconnected one protects none once the others have evicted
+ * the records after the end of its log.
  */
 final class RetentionPlanner {
-  private static final long STALE_TIMEOUT_NANOS = 300_000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final PeerView peers;
   private final ReplicaContext.Stopwatch[] staleDurations;
@@ -54,7 +52,7 @@ final class RetentionPlanner {
       if (!overridable) {
         staleDurations[replica].restart();
       }
-      if (!staleDurations[replica].hasElapsed(STALE_TIMEOUT_NANOS)
+      if (!staleDurations[replica].hasElapsed(Timeouts.ABSENCE_TIMEOUT_NANOS)
           && !(staleCount < staleDurations.length && endsBefore(replica, contiguousIndex))) {
         index = Math.min(index, overridable ? findFirstKeptIndex(feed) : feed.expiryIndex());
       }

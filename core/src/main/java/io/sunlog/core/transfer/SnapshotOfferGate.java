@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * discards the log, which may be one of an entry's few copies.
  */
 public final class SnapshotOfferGate {
-  private static final long REPLY_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final Follower follower;
@@ -97,7 +95,7 @@ public final class SnapshotOfferGate {
 
   private boolean isAwaitingTermEnds() {
     return awaitedPeers != ReplicaSets.EMPTY
-        && !sinceRequest.hasElapsed(REPLY_TIMEOUT_NANOS)
+        && !sinceRequest.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS)
         && hasSeveralUncommittedTerms();
   }
 

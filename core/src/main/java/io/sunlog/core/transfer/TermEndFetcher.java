@@ -14,9 +14,6 @@ import java.util.function.IntPredicate;
  * replacement of every disk, for the {@link SnapshotOfferGate} of a replica that returns.
  */
 final class TermEndFetcher {
-
-  private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final CommitGuard commitGuard;
@@ -47,7 +44,7 @@ final class TermEndFetcher {
     long maxTerm = local.metadata().getLastCommittedTerm() - 1;
     if (awaitedPeers != ReplicaSets.EMPTY
         && maxTerm >= local.metadata().getEpoch().term()
-        && sinceRequest.restartIfElapsed(RETRY_INTERVAL_NANOS)) {
+        && sinceRequest.restartIfElapsed(Timeouts.RESEND_INTERVAL_NANOS)) {
       requestTermEnds(
           context, local.peers(), peer -> ReplicaSets.contains(awaitedPeers, peer), maxTerm);
     }

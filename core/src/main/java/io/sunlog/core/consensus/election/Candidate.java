@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Candidate {
   private static final long LOWER_RANK_DELAY_NANOS = 1000 * Timeouts.MILLISECOND;
   private static final long DRAINING_CANDIDATE_DELAY_NANOS = 2000 * Timeouts.MILLISECOND;
-  private static final long YIELDING_CANDIDATE_DELAY_NANOS = 3000 * Timeouts.MILLISECOND;
   private static final long RANK_DELAY_NANOS = 300 * Timeouts.MILLISECOND;
   private static final long MAX_JITTER_NANOS = 100 * Timeouts.MILLISECOND;
   private static final long PRE_VOTE_VALIDITY_NANOS = 1500 * Timeouts.MILLISECOND;
@@ -116,7 +115,7 @@ public final class Candidate {
         && !recovery.isAwaitingTailFetch()
         && !local.disk().isStalled()
         && (!local.drain().isStarted() || isNeededAsLeader(DRAINING_CANDIDATE_DELAY_NANOS))
-        && (!isYielding() || isNeededAsLeader(YIELDING_CANDIDATE_DELAY_NANOS))
+        && (!isYielding() || isNeededAsLeader(Timeouts.LEADER_CHANGE_TIMEOUT_NANOS))
         && 1 + peers.countPeers(this::canVote) >= context.getMembership().getElectionQuorum();
   }
 
@@ -323,7 +322,7 @@ public final class Candidate {
   /** Returns how long the heartbeats may take to show a peer's reaction to a message. */
   private long computeReportDelayNanos() {
     return Math.min(peers.getLongestRoundTripNanos(context.getPeerSet()), Timeouts.MAX_LEASE_NANOS)
-        + 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
+        + Timeouts.MAX_HEARTBEAT_INTERVAL_NANOS;
   }
 
   /**

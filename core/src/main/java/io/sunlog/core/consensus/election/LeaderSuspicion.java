@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Suspects the leader if that seems to have failed, and finds the replicas that agree. */
 public final class LeaderSuspicion {
-  /** The age at which a heartbeat no longer shows that its sender suspects the leader. */
-  private static final long MAX_HEARTBEAT_AGE_NANOS = 250 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final TermState terms;
@@ -80,7 +77,8 @@ public final class LeaderSuspicion {
       if (heartbeat != null
           && heartbeat.term() == terms.getTerm()
           && heartbeat.election().suspect() == suspect
-          && peers.getHeartbeatAgeNanos(peer) < MAX_HEARTBEAT_AGE_NANOS
+          // An older heartbeat no longer shows that its sender suspects the leader.
+          && peers.getHeartbeatAgeNanos(peer) < Timeouts.SUSPICION_TIMEOUT_NANOS
           && peers.isConnected(peer)) {
         count++;
         if (heartbeat.electable() && heartbeat.getCandidacy(peer).isBetterThan(best)) {

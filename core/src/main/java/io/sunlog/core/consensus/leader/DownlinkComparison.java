@@ -26,9 +26,6 @@ final class DownlinkComparison {
 
   private static final long PROBE_TIMEOUT_NANOS = 2500 * Timeouts.MILLISECOND;
 
-  /** The least interval between the probes of one follower, whose proposals they delay. */
-  private static final long PROBE_INTERVAL_NANOS = 10_000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicaContext.Stopwatch sinceSample;
@@ -93,7 +90,7 @@ final class DownlinkComparison {
             peer ->
                 ReplicaSets.contains(lateSenders, peer)
                     && peers.isHealthy(peer)
-                    && sinceProbe[peer].hasElapsed(PROBE_INTERVAL_NANOS));
+                    && sinceProbe[peer].hasElapsed(LinkProbe.MIN_INTERVAL_NANOS));
     if (sender == Membership.NO_REPLICA) {
       return;
     }

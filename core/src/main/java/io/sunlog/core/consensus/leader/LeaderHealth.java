@@ -24,7 +24,7 @@ final class LeaderHealth {
 
   /** The timeout for replies, plus the round trip by which a heartbeat precedes its reply. */
   private static final long WITNESS_TIMEOUT_NANOS =
-      Timeouts.CHECK_QUORUM_TIMEOUT_NANOS + 250 * Timeouts.MILLISECOND;
+      Timeouts.FAILURE_TIMEOUT_NANOS + 250 * Timeouts.MILLISECOND;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -204,7 +204,7 @@ final class LeaderHealth {
   }
 
   private long getReplyTimeoutNanos() {
-    return detector.extendTimeout(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS);
+    return detector.extendTimeout(Timeouts.FAILURE_TIMEOUT_NANOS);
   }
 
   /**

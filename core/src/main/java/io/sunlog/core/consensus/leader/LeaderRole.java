@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends this replica's leaderships, and directs proposals to the present leader. */
 public final class LeaderRole {
-  /** How long a leader that has handed off retransmits without a message from the target. */
-  private static final long RETRANSMISSION_PERIOD_NANOS = 3000 * Timeouts.MILLISECOND;
-
   private static final long[] NO_GRANTS = {};
 
   private static final Impairment DRAIN =
@@ -269,7 +266,7 @@ public final class LeaderRole {
     replicator.advanceTime();
     if (replicator.isLeading()) {
       runLeaderTasks(leadership);
-    } else if (sinceHandoff.hasElapsed(RETRANSMISSION_PERIOD_NANOS)) {
+    } else if (sinceHandoff.hasElapsed(Timeouts.LEADER_CHANGE_TIMEOUT_NANOS)) {
       stepDown(replicator, "the target did not take over");
     }
   }

@@ -15,9 +15,6 @@ final class LinkHealth {
   /** A congested {@link AppendWindow} keeps at least this backlog on the links. */
   private static final long MIN_BACKLOG_AGE_NANOS = 150 * Timeouts.MILLISECOND;
 
-  /** For this long a late backlog may be that of a burst, or of one large entry. */
-  private static final long MAX_LATE_DURATION_NANOS = Timeouts.REQUEST_TIMEOUT_NANOS;
-
   private final LocalState local;
   private final LinkBacklogs backlogs;
   private final UplinkComparison uplinks;
@@ -91,8 +88,9 @@ final class LinkHealth {
       }
       return false;
     }
+    // A backlog that is late for a shorter time may be that of a burst, or of one large entry.
     return (uplinks.checkFasterPeer(ageNanos) || isTooSlowToProbe())
-        && (sinceTimelyCommits.hasElapsed(MAX_LATE_DURATION_NANOS)
+        && (sinceTimelyCommits.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS)
             || backlogs.delaysCommitsBy(Timeouts.REQUEST_TIMEOUT_NANOS));
   }
 
@@ -110,7 +108,7 @@ final class LinkHealth {
       return false;
     }
     return downlinks.getFasterPeers() != ReplicaSets.EMPTY
-        && (sinceTimelyProposals.hasElapsed(MAX_LATE_DURATION_NANOS)
+        && (sinceTimelyProposals.hasElapsed(Timeouts.REQUEST_TIMEOUT_NANOS)
             || backlogs.findLateRepliers(Timeouts.REQUEST_TIMEOUT_NANOS) != ReplicaSets.EMPTY);
   }
 }

@@ -9,6 +9,9 @@ import java.util.Arrays;
 
 /** One bandwidth measurement: a follower sends padding, and reports each receipt to the leader. */
 final class LinkProbe {
+  /** The least interval between repeated probes, whose padding adds to an overload. */
+  static final long MIN_INTERVAL_NANOS = 10_000 * Timeouts.MILLISECOND;
+
   private static final long MAX_REQUEST_ROUND_TRIP_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final long probeId;

@@ -23,9 +23,6 @@ final class UplinkComparison {
 
   private static final int MIN_PADDING_BYTES = 32 << 10;
 
-  /** The interval between probes after the first {@code f + 1}, as padding adds to an overload. */
-  private static final long PROBE_INTERVAL_NANOS = 10_000 * Timeouts.MILLISECOND;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final LinkBacklogs backlogs;
@@ -88,7 +85,7 @@ final class UplinkComparison {
       }
     } else if (!fasterPeerFound
         && (probeCount <= context.getMembership().getToleratedFailures()
-            || sinceProbe.hasElapsed(PROBE_INTERVAL_NANOS))) {
+            || sinceProbe.hasElapsed(LinkProbe.MIN_INTERVAL_NANOS))) {
       startProbe(ageNanos);
     }
     return fasterPeerFound;

@@ -46,12 +46,6 @@ public final class Grantor {
 
   private static final int MAX_CONTESTED_SCOPE_COUNT = 65_536;
 
-  /** How long a leader may wait for the first release of a grant before it is replaced. */
-  private static final long RELEASE_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
-
-  /** A witness that releases a grant unasked may be draining, which its next heartbeat shows. */
-  private static final long RELEASE_BACKOFF_NANOS = 2 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
-
   private static final class Revocation {
     final ReplicaContext.MinimumWait releaseWait;
     final ReplicaContext.MinimumWait leaseWait;
@@ -336,7 +330,9 @@ public final class Grantor {
             witnesses,
             witness ->
                 isInSync(witness)
-                    && sinceUnrequestedRelease[witness].hasElapsed(RELEASE_BACKOFF_NANOS)
+                    // One that released unasked may be draining, which its next heartbeat shows.
+                    && sinceUnrequestedRelease[witness].hasElapsed(
+                        Timeouts.MAX_HEARTBEAT_INTERVAL_NANOS)
                     && (holder == context.getSelf()
                         || local
                             .peers()
@@ -384,7 +380,8 @@ public final class Grantor {
     long waitNanos = renewalWait.getRemainingNanos() + ReplicaTime.MAX_STEP_NANOS;
     Revocation revocation =
         new Revocation(
-            context.startMinimumWait(RELEASE_TIMEOUT_NANOS), context.startMinimumWait(waitNanos));
+            context.startMinimumWait(Timeouts.FAILURE_TIMEOUT_NANOS),
+            context.startMinimumWait(waitNanos));
     if (ReplicaSets.contains(grant.getWitnesses(), context.getSelf())
         && ownWitness.releaseGrant(grant.getPosition())) {
       revocation.releasers = ReplicaSets.of(context.getSelf());

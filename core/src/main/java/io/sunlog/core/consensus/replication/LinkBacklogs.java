@@ -136,7 +136,7 @@ public final class LinkBacklogs {
 
   /** A restarted follower counts too, as it becomes a voter without a commit. */
   private boolean isResponsive(FollowerProgress progress) {
-    return !progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS)
+    return !progress.sinceReply.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS)
         && (local.peers().isHealthy(progress.follower)
             || local
                 .peers()

@@ -24,8 +24,6 @@ final class RelaySelector {
   /** Bounds the entries that are sent twice because of a relay that fails repeatedly. */
   private static final long RETRY_INTERVAL_NANOS = 3000 * Timeouts.MILLISECOND;
 
-  private static final long IDLE_TIMEOUT_NANOS = Timeouts.HEARTBEAT_INTERVAL_NANOS;
-
   private final ReplicaContext context;
   private final LocalState local;
   private final PeerView peers;
@@ -71,7 +69,7 @@ final class RelaySelector {
         startRelayIfUseful(progress);
       } else if (!isSuitableRelay(progress, progress.relay)
           || isNeededForCommits(progress)
-          || progress.sinceEntries.hasElapsed(IDLE_TIMEOUT_NANOS)) {
+          || progress.sinceEntries.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
         progress.stopRelay();
       }
     }

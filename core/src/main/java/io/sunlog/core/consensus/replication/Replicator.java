@@ -296,8 +296,7 @@ public final class Replicator {
       if (progress.backlog.getHeldEntryCount() > 0 && !hasQuorumWithout(progress)) {
         progress.backlog.releaseAllEntries();
       }
-      if (!progress.probing
-          && progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS)) {
+      if (!progress.probing && progress.sinceReply.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS)) {
         progress.startProbing(progress.nextIndex);
       }
     }
@@ -385,7 +384,7 @@ public final class Replicator {
   public long getIndexHeldByResponsiveQuorum() {
     return getIndexHeldBy(
         log.getQuorums().replicationQuorum(),
-        progress -> !progress.sinceVoterReply.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS));
+        progress -> !progress.sinceVoterReply.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS));
   }
 
   private long getIndexHeldBy(int voterCount, Predicate<FollowerProgress> isCounted) {
@@ -447,7 +446,7 @@ public final class Replicator {
   /** Returns the last index before what a responsive follower still has to be sent. */
   public long getNeededIndex() {
     return followers.stream()
-        .filter(progress -> !progress.sinceReply.hasElapsed(Timeouts.CHECK_QUORUM_TIMEOUT_NANOS))
+        .filter(progress -> !progress.sinceReply.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS))
         .mapToLong(progress -> progress.probing ? progress.catchUpIndex : progress.nextIndex - 1)
         .min()
         .orElse(Long.MAX_VALUE);

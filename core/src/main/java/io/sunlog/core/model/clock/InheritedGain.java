@@ -11,9 +11,6 @@ public final class InheritedGain {
   /** The follower's oscillator may be slower by this part without delaying log time. */
   private static final int RATE_TOLERANCE_DIVISOR = 1000;
 
-  /** Bounds the effect of the follower's slow link or stopped clock. */
-  private static final long MAX_GAIN_NANOS = 1000 * Timeouts.MILLISECOND;
-
   private boolean hasSample;
   private long sampleBootNanos;
 
@@ -35,6 +32,6 @@ public final class InheritedGain {
   public long takeGainMillis(long logTimeMillis, long bootNanos) {
     long gainNanos = hasSample ? logTimeMillis * Timeouts.MILLISECOND - bootNanos - floorNanos : 0;
     hasSample = false;
-    return Math.clamp(gainNanos, 0, MAX_GAIN_NANOS) / Timeouts.MILLISECOND;
+    return Math.clamp(gainNanos, 0, PeerClock.MAX_LAG_NANOS) / Timeouts.MILLISECOND;
   }
 }

@@ -20,11 +20,8 @@ final class PeerClock {
   /** After a longer silence, the peer counts as down, and its comparison restarts. */
   private static final long MAX_SILENCE_NANOS = 4000 * Timeouts.MILLISECOND;
 
-  /** The first replies of a comparison have often waited for a connection or a process's start. */
-  private static final long WARM_UP_NANOS = 1000 * Timeouts.MILLISECOND;
-
   /** Bounds the effect of one peer's slow link or stopped clock. */
-  private static final long MAX_LAG_NANOS = 1000 * Timeouts.MILLISECOND;
+  static final long MAX_LAG_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private long bootId;
   private long peerNanos;
@@ -85,7 +82,7 @@ final class PeerClock {
     lowerOffsetNanos = Math.max(lowerOffsetNanos, lowerNanos);
     ceilingNanos = Math.min(ceilingNanos + toleranceNanos, upperNanos);
     floorNanos =
-        bootNanos - comparisonStartNanos < WARM_UP_NANOS
+        bootNanos - comparisonStartNanos < Timeouts.CONNECT_TIMEOUT_NANOS
             ? lowerOffsetNanos
             : Math.max(floorNanos, ceilingNanos - MAX_LAG_NANOS);
   }

@@ -9,6 +9,12 @@ public final class Timeouts {
   /** Between heartbeats, and between repeats of an unanswered vote request or log probe. */
   public static final long HEARTBEAT_INTERVAL_NANOS = 100 * MILLISECOND;
 
+  /** Bounds the time between two heartbeats, or idle appends, of a replica that has not stalled. */
+  public static final long MAX_HEARTBEAT_INTERVAL_NANOS = 2 * HEARTBEAT_INTERVAL_NANOS;
+
+  /** The silence after which a leader is suspected, and a fast ballot does not count on a voter. */
+  public static final long SUSPICION_TIMEOUT_NANOS = 250 * MILLISECOND;
+
   /** The silence after which a peer or the leader counts as out of contact. */
   public static final long CONTACT_TIMEOUT_NANOS = 500 * MILLISECOND;
 
@@ -21,8 +27,21 @@ public final class Timeouts {
   /** The shortest duration of a promise or renewal. */
   public static final long MIN_LEASE_NANOS = CONTACT_TIMEOUT_NANOS;
 
-  /** The silence after which a follower no longer counts toward the leader's quorum check. */
-  public static final long CHECK_QUORUM_TIMEOUT_NANOS = 2000 * MILLISECOND;
+  /** The time for which a replica that has started expects the first replies of its peers. */
+  public static final long CONNECT_TIMEOUT_NANOS = 1000 * MILLISECOND;
+
+  /**
+   * The silence after which a peer counts as failed, and no quorum, vote or release waits for it.
+   */
+  public static final long FAILURE_TIMEOUT_NANOS = 2000 * MILLISECOND;
+
+  /** The time after which a replica that is absent no longer holds back a budget or retention. */
+  public static final long ABSENCE_TIMEOUT_NANOS = 300_000 * MILLISECOND;
+
+  /**
+   * The time that is allowed for replacing a leader, by a handoff or a step-down and an election.
+   */
+  public static final long LEADER_CHANGE_TIMEOUT_NANOS = 3000 * MILLISECOND;
 
   /** How long a leader may fail to commit before it steps down. */
   public static final long COMMIT_STALL_TIMEOUT_NANOS = 3000 * MILLISECOND;
@@ -30,7 +49,7 @@ public final class Timeouts {
   /** How long a write may stay without an fsync before the disk counts as stalled. */
   public static final long DISK_STALL_TIMEOUT_NANOS = 1500 * MILLISECOND;
 
-  /** The least time between a gateway's attempts at one request. */
+  /** The time without an answer after which a request to a peer is repeated or given up. */
   public static final long RESEND_INTERVAL_NANOS = 1000 * MILLISECOND;
 
   /** How long a gateway holds a request before it answers that the outcome is unknown. */

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * such bound: it continues from the last entry received, however old that was on arrival.
  */
 public final class LogTimeBounds {
-  /** A peer is silent if its last reply is this much older than the newest of any peer. */
-  private static final long MAX_REPLY_LAG_NANOS = 2000 * Timeouts.MILLISECOND;
-
   /** The local clock may be slow by this part, over the time between two replies. */
   private static final int RATE_ERROR_DIVISOR = 8;
 
@@ -115,7 +112,7 @@ public final class LogTimeBounds {
       }
     }
     if ((entryCommitted || !hasSilentPeer)
-        && newestReplyNanos - leaderSampleNanos > MAX_REPLY_LAG_NANOS) {
+        && newestReplyNanos - leaderSampleNanos > Timeouts.FAILURE_TIMEOUT_NANOS) {
       leaderSample = null;
     }
     if (commitIndex >= nextEntryIndex || lastIndex < nextEntryIndex) {
@@ -135,7 +132,8 @@ public final class LogTimeBounds {
   }
 
   private boolean isSilent(int peer) {
-    return !hasReplied[peer] || newestReplyNanos - replyNanos[peer] > MAX_REPLY_LAG_NANOS;
+    return !hasReplied[peer]
+        || newestReplyNanos - replyNanos[peer] > Timeouts.FAILURE_TIMEOUT_NANOS;
   }
 
   private long computeBound(long ownLogTimeMillis, long atNanos, boolean includesSilentPeers) {

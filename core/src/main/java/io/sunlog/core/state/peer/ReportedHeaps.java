@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap and volume that each replica last reported, and the budget that follows from them. */
 public final class ReportedHeaps {
-  /** A replica that is silent for this long no longer keeps the budget from rising. */
-  private static final long REPORT_TIMEOUT_NANOS = 300_000 * Timeouts.MILLISECOND;
-
   private final int self;
   private final long[] heapBytes;
   private final long[] volumeBytes;
@@ -61,7 +58,7 @@ public final class ReportedHeaps {
 
   private long getLimitingBytes(long[] sizes, int replica) {
     return sizes[replica] == Limits.UNKNOWN_HEAP
-            || (replica != self && sinceReport[replica].hasElapsed(REPORT_TIMEOUT_NANOS))
+            || (replica != self && sinceReport[replica].hasElapsed(Timeouts.ABSENCE_TIMEOUT_NANOS))
         ? ReportedMinimum.UNLIMITED
         : sizes[replica];
   }

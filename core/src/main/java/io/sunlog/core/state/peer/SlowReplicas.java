@@ -14,19 +14,11 @@ import java.util.function.IntPredicate;
  * this from the same heartbeats, so a new leader needs no state from its predecessor.
  */
 public final class SlowReplicas implements SlowReplicasView {
-  private static final long COMPARISON_INTERVAL_NANOS = 100 * Timeouts.MILLISECOND;
-
-  /** A pause of this replica counts as at most this much evidence. */
-  private static final long MAX_EVIDENCE_STEP_NANOS = 500 * Timeouts.MILLISECOND;
-
   /** A single stall cannot raise the minimum round trips, so those need less time as evidence. */
   private static final int DISTANT_EVIDENCE_FACTOR = 4;
 
   /** How long a severely slow leader has for its handoff. */
   private static final long HANDOFF_TIMEOUT_NANOS = 2000 * Timeouts.MILLISECOND;
-
-  /** An exclusion that leads to no election ends after this time. */
-  private static final long MAX_EXCLUSION_DURATION_NANOS = 3000 * Timeouts.MILLISECOND;
 
   private static final long MIN_EXCLUSION_INTERVAL_NANOS = 20_000 * Timeouts.MILLISECOND;
 
@@ -147,8 +139,9 @@ public final class SlowReplicas implements SlowReplicasView {
       int leader, boolean hasLeaderContact, boolean healthy, int replicationQuorum) {
     awaitingSuccessor &= !hasLeaderContact;
     hadLinkBacklog &= isSlow(context.getSelf());
-    long elapsedNanos = Math.min(sinceComparison.getElapsedNanos(), MAX_EVIDENCE_STEP_NANOS);
-    if (!sinceComparison.restartIfElapsed(COMPARISON_INTERVAL_NANOS)) {
+    // A pause of this replica counts as evidence only up to this bound.
+    long elapsedNanos = Math.min(sinceComparison.getElapsedNanos(), Timeouts.CONTACT_TIMEOUT_NANOS);
+    if (!sinceComparison.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       return;
     }
     int healthyReplicas =
@@ -221,7 +214,7 @@ public final class SlowReplicas implements SlowReplicasView {
    */
   private void updateLeaderExclusion(
       int leader, ResponseComparison comparison, int healthyReplicas) {
-    if (sinceExclusion.hasElapsed(MAX_EXCLUSION_DURATION_NANOS)
+    if (sinceExclusion.hasElapsed(Timeouts.LEADER_CHANGE_TIMEOUT_NANOS)
         || (leader != Membership.NO_REPLICA && !peers.isExcluded(leader))) {
       excludedWithLeader = ReplicaSets.EMPTY;
     }
@@ -278,7 +271,7 @@ public final class SlowReplicas implements SlowReplicasView {
   }
 
   private boolean isUnusable(int peer) {
-    return 1000L * peers.getRoundTripMicros(peer) >= Timeouts.CHECK_QUORUM_TIMEOUT_NANOS;
+    return 1000L * peers.getRoundTripMicros(peer) >= Timeouts.FAILURE_TIMEOUT_NANOS;
   }
 
   private boolean isElectionQuorum(int replicas) {
