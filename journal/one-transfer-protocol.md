@@ -94,3 +94,20 @@ Lost requests are repeated after 1 s, then 2 and 4 s, and a source has failed af
 
 Only its source can resume a snapshot, so a catch-up that is not urgent waits for that source as long as the transfer has run.
 If the source has meanwhile restarted or deleted the snapshot, the receiver takes its latest one and skips the ranges that the two share. Attempts after a refusal are 1 s apart. A restart of the receiver starts the transfer again.
+
+## The queue below the cap was the relay's
+
+A later run on an idle machine still used only 53% of 1 Gbit/s. A trace of every response showed the rate climbing to 97 to 100 MB a second, meeting a standing queue, and falling back, again and again.
+
+The first guess was the pacer's timer: a late flush makes up for only one interval, and does not count as paced. That loses 5 to 10% of the nominal rate, but the rate grows until it has made up for it. The second guess was false verdicts from noise, which would not recur at one rate.
+The bytes in flight gave the answer: 95 MB a second for one direction's 88 ms is 8 MiB, the bound of the relay's `DelayLine`. The benchmark's own network carried at most 76% of the link that it was asked to emulate. Its bound is now 16 MiB. No replica changed.
+
+| Relay's bound | Delivered after the ramp | Share of 1 Gbit/s | From the offer to the install | Share |
+|---|---|---|---|---|
+| 8 MiB | 84 MB a second | 67% | 47.9 s | 55% |
+| 16 MiB | 107 MB a second | 86% | 37.8 s | 70% |
+
+Each row is one run with a snapshot of 3.3 GB, at 10,000 operations a second, on a machine with a load average of 100; both are void as latency measurements.
+The whole transfer misses 80% by its ramp: from 1 MiB a second, the rate needs 6 s to reach the link's, and the install takes 1.5 s. A shorter ramp would overshoot a capped link by more in the round trip before its queue shows. Arithmetic gives 80% from about 11 GB on.
+
+The relay ends TCP on both sides, so it hides the kernel's own window. On a real link, Linux's default `tcp_wmem` of 4 MiB allows at most 24 MB a second over 176 ms. The deployment page now says to raise it. That figure is computed, not measured.

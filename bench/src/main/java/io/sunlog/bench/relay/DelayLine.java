@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures arrive as pipeline events.
 final class DelayLine {
-  /** Like a TCP window, this limits throughput: to 70 MB/s at a one-way delay of 120 ms. */
-  static final int MAX_QUEUED_BYTES = 8 << 20;
+  /** Like a TCP window, this limits throughput: to 1.1 Gbit/s at a one-way delay of 120 ms. */
+  static final int MAX_QUEUED_BYTES = 16 << 20;
 
   /** A connection whose bytes wait longer at a bandwidth cap blocks its sender. */
   private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
