@@ -24,6 +24,18 @@ final class S3ArchiveTest {
     verifyContract(new DirectoryStore(directory.resolve("store")));
   }
 
+  /** As if the chunks were on another volume, which has been unmounted. */
+  @Test
+  void writeThroughADanglingLinkFails() throws IOException {
+    Files.createSymbolicLink(directory.resolve("chunks"), directory.resolve("absent/chunks"));
+    ObjectStore store = new DirectoryStore(directory);
+
+    assertThatThrownBy(() -> store.createObject("chunks/1", new byte[1]))
+        .hasMessageContaining("cannot write " + directory.resolve("chunks/1"));
+    assertThatThrownBy(() -> store.replaceObject("chunks/1", new byte[1]))
+        .hasMessageContaining("cannot write " + directory.resolve("chunks/1"));
+  }
+
   @Test
   void archiveInS3RestoresAndNamesItsFaults() throws Exception {
     try (S3Server server = new S3Server(Files.createDirectory(directory.resolve("server")));

@@ -102,15 +102,11 @@ public final class DirectoryStore implements ObjectStore {
           channel.force(true);
         }
         createDirectory(getParent(file));
-        if (replaces) {
-          Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        } else {
-          // Unlike a rename, a link fails atomically if the name exists.
-          Files.createLink(file, temporary);
+        if (!replaces) {
+          return linkIfAbsent(file, temporary);
         }
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         return true;
-      } catch (FileAlreadyExistsException _) {
-        return false;
       } finally {
         Files.deleteIfExists(temporary);
         if (Files.exists(file)) {
@@ -119,6 +115,16 @@ public final class DirectoryStore implements ObjectStore {
       }
     } catch (IOException e) {
       throw createFailure("write", key, e);
+    }
+  }
+
+  /** Unlike a rename, a link fails atomically if the name exists. */
+  private static boolean linkIfAbsent(Path link, Path target) throws IOException {
+    try {
+      Files.createLink(link, target);
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
     }
   }
 

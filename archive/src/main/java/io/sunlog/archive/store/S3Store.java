@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -144,8 +145,13 @@ public final class S3Store implements ObjectStore {
     client.close();
   }
 
-  private static byte[] readContent(InputStream input) throws IOException {
-    return input.readNBytes(MAX_OBJECT_BYTES);
+  private static byte[] readContent(InputStream input) {
+    try {
+      return input.readNBytes(MAX_OBJECT_BYTES);
+    } catch (IOException e) {
+      // The SDK repeats a download that fails in its body only for this exception.
+      throw RetryableException.create(e.toString(), e);
+    }
   }
 
   private boolean writeObject(String key, byte[] content, boolean replaces) throws IOException {
