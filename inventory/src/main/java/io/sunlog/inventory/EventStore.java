@@ -47,7 +47,7 @@ final class EventStore {
 
   /** The source of a load: the {@code image} of a slot, or else a {@code location}. */
   private record Source(
-      Catalog catalog, @Nullable EventImage image, Catalog.@Nullable Location location) {}
+      long fileGeneration, @Nullable EventImage image, Catalog.@Nullable Location location) {}
 
   private final EventTable residentEvents = new EventTable();
   private final SeatLayouts layouts = new SeatLayouts();
@@ -60,6 +60,10 @@ final class EventStore {
   private long captureCount;
 
   private Catalog catalog = Catalog.EMPTY;
+
+  /** Rises when the catalog has moved to new files, and again when the slots' parts have. */
+  private long fileGeneration;
+
   private final NavigableMap<String, EventSlot> slots = new TreeMap<>();
   private final Map<String, EventSlot> changedSlots = new HashMap<>();
 
@@ -221,6 +225,9 @@ final class EventStore {
       // A lookup decodes a page. Under the lock, the loop would starve the commands that need it.
       locateStoredParts(slot, stored.findEvent(slot.eventId));
     }
+    synchronized (this) {
+      fileGeneration++;
+    }
   }
 
   private synchronized void locateStoredParts(EventSlot slot, Catalog.@Nullable Location location) {
@@ -232,6 +239,7 @@ final class EventStore {
   private void setCatalog(List<CatalogPage> pages, StoredBytes events) {
     Catalog next = new Catalog(pages, events);
     catalog = next;
+    fileGeneration++;
     events.setDamageListener((offset, length) -> recordDamagedRange(next, offset, offset + length));
   }
 
@@ -369,7 +377,7 @@ final class EventStore {
   /** Returns if a later snapshot may have replaced the files that {@code failure} is about. */
   private synchronized void throwIfDamaged(String eventId, Source source, IOException failure)
       throws IOException {
-    if (source.catalog().equals(catalog)) {
+    if (source.fileGeneration() == fileGeneration) {
       recordDamage(eventId);
       throw new IOException(
           "event " + eventId + " cannot be loaded: " + failure.getMessage(), failure);
@@ -382,10 +390,10 @@ final class EventStore {
     if (slot != null) {
       return slot.resident != null || slot.image == null
           ? null
-          : new Source(catalog, slot.image, null);
+          : new Source(fileGeneration, slot.image, null);
     }
     Catalog.Location location = catalog.findEvent(eventId);
-    return location == null ? null : new Source(catalog, null, location);
+    return location == null ? null : new Source(fileGeneration, null, location);
   }
 
   private EventReader.Parsed readEvent(Source source) throws IOException {
