@@ -1,5 +1,6 @@
 """File modes, mount points, full volumes and replaced disks on the real file system."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -86,6 +87,23 @@ class FileTest(SystemTest):
         cluster.start_replicas("a-3")
         cluster.wait_until_ready()
         self.assert_records(cluster, "a-3", records)
+
+    @mark_slow
+    def test_backup_beside_an_unopenable_feed_segment_has_all_records(self):
+        cluster = self.create_cluster()
+        cluster.command_prefixes["a-3"] = WITHOUT_MODE_OVERRIDE
+        cluster.start_replicas()
+        cluster.wait_until_ready()
+        records = Session(cluster).append_records(50)
+        segments = sorted(cluster.get_data_directory("a-3").glob("feed-0*"))
+        require_condition(len(segments) > 1, f"the feed has the segments {segments}")
+        segments[0].chmod(0)
+        backup_path = self.directory / "backup"
+        cluster.run_offline_command("backup", backup_path, "--endpoints", cluster.get_address("a-3", "grpc"))
+        lines = cluster.run_offline_command("log", "--backup", backup_path, "--json").stdout.splitlines()
+        saved = {entry["index"]: entry["write"]["request"]["data"]
+                 for entry in map(json.loads, lines) if "write" in entry}
+        self.assertEqual([index for index, data in records.items() if saved.get(index) != data], [])
 
     @mark_slow
     def test_feed_survives_a_corrupt_snapshot_and_the_replacement_of_each_disk(self):

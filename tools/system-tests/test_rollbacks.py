@@ -9,6 +9,7 @@ import time
 from harness import INDEFINITE_OUTCOMES, Session, SystemTest, wait_until
 
 FRAME_MAGIC = bytes.fromhex("F7534C46")
+WATERMARK_SLOT_BYTES = 8 << 10
 BUYER = "rolled-back-buyer"
 SEAT_PATH = "/v1/events/gig/seats/7"
 # Longer than a restarted voter waits for absent holders before it votes.
@@ -56,6 +57,11 @@ class RollbackTest(SystemTest):
         with open(segment, "r+b") as segment_file:
             os.pwrite(segment_file.fileno(), bytes(len(content) - offset), offset)
 
+    def corrupt_watermark_slot(self, slot_index):
+        (watermark,) = (self.cluster.directory / "runtime").glob("*/watermark-a-2-*")
+        with open(watermark, "r+b") as watermark_file:
+            os.pwrite(watermark_file.fileno(), b"\xff" * 32, slot_index * WATERMARK_SLOT_BYTES)
+
     def test_volume_snapshot(self):
         # The hard links keep each file's inode and birth time, as a block-level snapshot does.
         for path in self.data_directory.iterdir():
@@ -82,3 +88,11 @@ class RollbackTest(SystemTest):
     def test_torn_last_frame(self):
         self.zero_log_from(lambda _, sale_offset: sale_offset)
         self.assert_sale_survives()
+
+    def test_torn_last_frame_and_corrupt_first_watermark_slot(self):
+        self.corrupt_watermark_slot(0)
+        self.test_torn_last_frame()
+
+    def test_torn_last_frame_and_corrupt_second_watermark_slot(self):
+        self.corrupt_watermark_slot(1)
+        self.test_torn_last_frame()

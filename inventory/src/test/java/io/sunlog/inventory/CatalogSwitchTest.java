@@ -169,7 +169,9 @@ class CatalogSwitchTest {
 
   private void sellSeat(String eventId) {
     int seat = readFirstSeats(eventId).indexOf('f');
-    assertThat(driver.applyCommand(new CreateOrder(eventId, "ada", new SeatSelection.Named(new int[] {seat}), "")))
+    assertThat(
+            driver.applyCommand(
+                new CreateOrder(eventId, "ada", new SeatSelection.Named(new int[] {seat}), "")))
         .isNotInstanceOf(Result.Rejected.class);
   }
 
