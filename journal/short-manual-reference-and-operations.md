@@ -20,14 +20,14 @@ The counts are `wc -w`, which also counts table bars.
 | Page | Before | After | Where the rest is |
 |---|---|---|---|
 | API | 4,270 | 2,070 | Fields and feed entries in the protos |
-| Benchmark | 3,252 | 960 | Options in `--help`; the report's definitions moved to the Javadoc of `Report` |
+| Benchmark | 3,252 | 950 | Options in `--help`; the report's definitions moved to the Javadoc of `Report` |
 | Two clients | 3,385 | 1,050 | Options in the Javadoc; routing thresholds are named constants |
 | Command line | 1,910 | 720 | `--help`. The manifest format stays, and its heuristics for sums are summarized |
 | Limits | 1,045 | 600 | Those of the inventory were on its page too |
 | Inventory | 4,835 | 4,730 | |
-| Operations | 11,750 | 6,000 | Metrics' help texts, alerts' summaries and `--help`. The archive's single runs are in `continuous-archive.md` |
-| Guides | 5,835 | 3,090 | The Javadoc of `StateMachine` and `SunlogNode`; `cluster fault --help` |
-| Changelog | 6,807 | 1,240 | The lists of fixes are in the commits, and two thirds of the text was those |
+| Operations | 11,750 | 6,050 | Metrics' help texts, alerts' summaries and `--help`. The archive's single runs are in `continuous-archive.md` |
+| Guides | 5,835 | 3,080 | The Javadoc of `StateMachine` and `SunlogNode`; `cluster fault --help` |
+| Changelog | 6,807 | 1,130 | The lists of fixes are in the commits |
 
 The aim for the pages was 17,000 words, and they have 19,200. The wrong guess was that the inventory's page had repetition too.
 Removing `event_not_found` from every list and two examples saved 2%. The rest are rules from which independent models are written, so a further cut would only move them.
