@@ -273,12 +273,14 @@ class ConditionalCommitTest extends RollbackScenario {
       earlierHeartbeats.releaseMessages();
       cluster.runFor(ofMillis(20));
     }
+    Rule withdrawals = holdAppendsAfterTheOffer();
     appends.releaseMessages();
     cluster.runFor(ofMillis(100));
 
     assertThat(cluster.getStatus(GATEWAY).lastIndex())
         .isEqualTo(cluster.getStatus(TOKYO_1).lastIndex());
     assertThat(order.isDone()).as("acknowledged with 2 copies").isFalse();
+    withdrawals.releaseMessages();
     healAndCheckHistory();
   }
 
@@ -344,6 +346,23 @@ class ConditionalCommitTest extends RollbackScenario {
   private List<Envelope> recordOffers() {
     return recordMessages(
         hasType(Append.class, append -> !append.offer().equals(CommitOffer.NONE)));
+  }
+
+  /**
+   * The leader withdraws an offer whose follower is silent, which would hide the gateway's rule.
+   */
+  private Rule holdAppendsAfterTheOffer() {
+    boolean[] offered = {false};
+    return network.holdMessages(
+        isTo(GATEWAY)
+            .and(
+                hasType(
+                    Append.class,
+                    append -> {
+                      boolean hasOffer = !append.offer().equals(CommitOffer.NONE);
+                      offered[0] |= hasOffer;
+                      return offered[0] && !hasOffer;
+                    })));
   }
 
   private Rule holdThirdAcknowledgements() {

@@ -21,6 +21,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -318,8 +319,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
   }
 
   /** Only appends report the commit index, because no later heartbeat of a holder arrives. */
-  @Test
-  void replicasDoNotWaitForACommitIndexThatWasLost() {
+  /** The next leader's padding passes a few lost indexes, but not 2,000. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void replicasDoNotWaitForACommitIndexThatWasLost(int furtherWriteCount) {
     startCluster();
     MemoryFileSystem earlierDisk = getReplica(SEOUL).copyDisk();
     long earlierIndex = getReplica(SEOUL).getStatus().appliedIndex();
@@ -329,6 +332,9 @@ class SlowHolderTest extends CrashedHoldersScenario {
     for (int seat = 0; seat < 5; seat++) {
       sellSeat(TOKYO_1, seat);
     }
+    List<Call> orders =
+        IntStream.range(0, furtherWriteCount).mapToObj(_ -> submitOrder(TOKYO_1, 0)).toList();
+    cluster.awaitCondition("the answers", () -> orders.stream().allMatch(Call::isDone));
     cluster.runFor(ofMillis(300));
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
     getReplica(SEOUL).rollBackDisk(earlierDisk);

@@ -60,6 +60,16 @@ class SessionTableTest {
   }
 
   @Test
+  void skippedSequenceDoesNotRunAgainAfterItsOwnResultWasDropped() {
+    dropResultOfThirdSequence();
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
+
+    applyCommand(SECOND, 1, 0, new byte[2000]);
+
+    assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  @Test
   void skippedSequenceRunsOnceAfterLaterResultsWereDroppedAndARestore() throws IOException {
     dropResultOfThirdSequence();
     table =
