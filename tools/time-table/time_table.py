@@ -75,7 +75,8 @@ def print_stages(phases, start_at, replicas, traces):
             followed = sorted(filter(None, results), key=lambda result: sum(result[0]))
             if not followed:
                 continue
-            for label, writes in (("all", followed), ("slowest 1%", followed[-math.ceil(len(followed) / 100):])):
+            percent = math.ceil(len(followed) / 100)
+            for label, writes in (("fastest 1%", followed[:percent]), ("all", followed), ("slowest 1%", followed[-percent:])):
                 means = [fmean(stage) / 1000 for stage in zip(*(stages for stages, _ in writes))]
                 follower, count = Counter(follower for _, follower in writes).most_common(1)[0]
                 header.append(f"{phase['name']}, {label}")
