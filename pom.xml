@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.sunlog</groupId>
   <artifactId>sunlog-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.1.0</version>
   <packaging>pom</packaging>
   <name>sunlog</name>
   <description>A replicated log that retunes its leader, quorums and read strategy while it runs.</description>

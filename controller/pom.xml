@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.sunlog</groupId>
     <artifactId>sunlog-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.1.0</version>
   </parent>
   <artifactId>sunlog-controller</artifactId>
   <description>Chooses the leader, the quorum sizes and the read strategies from measurements.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.sunlog</groupId>
     <artifactId>sunlog-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.1.0</version>
   </parent>
   <artifactId>sunlog-yaml</artifactId>
   <description>A strict YAML reader whose errors name the file, line and key.</description>

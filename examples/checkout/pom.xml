@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.sunlog</groupId>
     <artifactId>sunlog-examples</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.1.0</version>
   </parent>
   <artifactId>checkout</artifactId>
   <description>A checkout that is safe across a crash of its caller.</description>
