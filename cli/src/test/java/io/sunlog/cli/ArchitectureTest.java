@@ -125,9 +125,10 @@ class ArchitectureTest {
         .resideInAPackage("io.sunlog.core..")
         .and()
         .haveNameNotMatching(
-            ".*\\.(Tuner|ElectionHistory|PeerTable|HeartbeatExchange|Reporter|Message\\$Heartbeat)")
+            ".*\\.(Tuner|ElectionHistory|PeerTable|HeartbeatExchange|Message\\$Heartbeat)")
         .should()
-        .callMethod(Message.Heartbeat.class, "telemetry")
+        .accessTargetWhere(
+            targetOwner(type(Message.Heartbeat.class)).and(target(nameMatching("telemetry"))))
         .check(CLASSES);
   }
 
