@@ -533,7 +533,9 @@ final class Feed implements Closeable {
   }
 
   private synchronized FeedUsage createUsage(long sizeBytes) {
-    long ageMillis = options.clock().millis() - findTimeBoundMillis(0);
+    Map.Entry<Long, FeedSegment> oldest = segments.firstEntry();
+    long ageMillis =
+        oldest == null ? 0 : options.clock().millis() - oldest.getValue().getStartMillis();
     return new FeedUsage(sizeBytes, sizeLimitBytes, Duration.ofMillis(Math.max(0, ageMillis)));
   }
 

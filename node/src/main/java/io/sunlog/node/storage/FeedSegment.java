@@ -118,6 +118,9 @@ final class FeedSegment {
   /** The log time of the first record, once that has been written or read. */
   volatile long firstLogTimeMillis = UNKNOWN_LOG_TIME;
 
+  /** The wall time of the first record, once that has been written or read, if it has one. */
+  private volatile long firstWallTimeMillis = LogEntry.NO_WALL_TIME;
+
   /** Whether {@link Feed#loadSkippedIndexes} has read the first record. Only it uses this field. */
   boolean skippedIndexesLoaded;
 
@@ -135,6 +138,15 @@ final class FeedSegment {
     this.sizeBytes = sizeBytes;
     this.lastIndex = header.firstIndex() - 1;
     offsets.put(header.firstIndex(), startOffset);
+  }
+
+  /**
+   * Returns the wall time of the first record, or the file's creation time if that is unknown. The
+   * file is newer than the record after a replay of the log, or a fetch.
+   */
+  long getStartMillis() {
+    long wallTimeMillis = firstWallTimeMillis;
+    return wallTimeMillis == LogEntry.NO_WALL_TIME ? header.createdMillis() : wallTimeMillis;
   }
 
   /** Returns the first index that the unverified record at {@code start} states. */
@@ -205,6 +217,7 @@ final class FeedSegment {
     sizeBytes = startOffset + output.limit();
     if (records.getFirst().entry().getFirstIndex() == header.firstIndex()) {
       firstLogTimeMillis = records.getFirst().entry().getLogTimeMillis();
+      firstWallTimeMillis = records.getFirst().entry().getWallTimeMillis();
     }
   }
 
@@ -407,6 +420,7 @@ final class FeedSegment {
       lastTerm = body.getLong(entryOffset + Long.BYTES);
       if (nextIndex == header.firstIndex()) {
         firstLogTimeMillis = body.getLong(entryOffset + 2 * Long.BYTES);
+        firstWallTimeMillis = LogEntry.peekWallTimeMillis(body, entryOffset);
       }
       indexedOffset = indexRecord(nextIndex, nextOffset, indexedOffset);
       nextOffset = reader.getOffset();

@@ -323,6 +323,36 @@ class FeedTest {
     fixture.checkFeed();
   }
 
+  /** A start appends the records after the snapshot again, into a new segment. */
+  @Test
+  void replayedRecordsKeepTheirAge() throws IOException {
+    AtomicLong hours = new AtomicLong(1);
+    InstantSource clock = () -> Instant.EPOCH.plus(Duration.ofHours(hours.get()));
+    StorageOptions options =
+        new StorageOptions(512, 1 << 20, Long.MAX_VALUE, Duration.ofHours(24), clock);
+    LogEntry entry = LogEntry.create(1, 1, 0, new Payload.Padding(1)).withWallTime(clock.millis());
+    DiskRequest append =
+        new DiskRequest.AppendFeed(
+            List.of(
+                FeedRecord.of(
+                    new AppliedEntry(entry, AppliedEntry.Disposition.PROTOCOL, new byte[0]))));
+    new StorageFixture(disk, options).execute(append);
+    disk.killProcess();
+    hours.set(3);
+
+    StorageFixture restarted = new StorageFixture(disk, options);
+    restarted.execute(append);
+    restarted.runRetention();
+    assertThat(restarted.storage.getFeedUsage().age()).isEqualTo(Duration.ofHours(2));
+
+    restarted.saveSnapshot(new LogPosition(1, 1));
+    disk.killProcess();
+    hours.set(6);
+    restarted = new StorageFixture(disk, options);
+    restarted.runRetention();
+    assertThat(restarted.storage.getFeedUsage().age()).isEqualTo(Duration.ofHours(5));
+  }
+
   @Test
   void damageBecomesAGapWithinOneSegmentWithoutARead() throws IOException {
     StorageFixture source = createSource(40);

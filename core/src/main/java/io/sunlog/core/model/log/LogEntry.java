@@ -167,6 +167,15 @@ public final class LogEntry {
         : NO_WALL_TIME;
   }
 
+  /** Like {@link #getWallTimeMillis}, for the unverified entry at {@code start}. */
+  public static long peekWallTimeMillis(ByteBuffer bytes, int start) {
+    int markerOffset = start + HEADER_BYTES;
+    return markerOffset + WALL_TIME_BYTES <= bytes.limit()
+            && bytes.get(markerOffset) == WALL_TIME_MARKER
+        ? bytes.getLong(markerOffset + 1)
+        : NO_WALL_TIME;
+  }
+
   /** Returns this entry with {@code wallTimeMillis}, which may be {@link #NO_WALL_TIME}. */
   public LogEntry withWallTime(long wallTimeMillis) {
     if (wallTimeMillis == getWallTimeMillis()) {
