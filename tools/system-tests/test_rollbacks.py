@@ -89,10 +89,10 @@ class RollbackTest(SystemTest):
         self.zero_log_from(lambda _, sale_offset: sale_offset)
         self.assert_sale_survives()
 
-    def test_torn_last_frame_and_corrupt_first_watermark_slot(self):
+    def test_volume_snapshot_and_corrupt_first_watermark_slot(self):
         self.corrupt_watermark_slot(0)
-        self.test_torn_last_frame()
+        self.test_volume_snapshot()
 
-    def test_torn_last_frame_and_corrupt_second_watermark_slot(self):
+    def test_volume_snapshot_and_corrupt_second_watermark_slot(self):
         self.corrupt_watermark_slot(1)
-        self.test_torn_last_frame()
+        self.test_volume_snapshot()
