@@ -45,7 +45,7 @@ class HttpTest(SystemTest):
             "two Hosts": (400, encode_request("GET", "/v1/events", headers="Host: a\r\nHost: b\r\n")),
             "unpaired surrogate": (400, encode_request(
                 "POST", "/v1/events/gig/orders", self.encode_order(0).replace("ada", "\\ud800"))),
-            "long request line": (413, encode_request("GET", "/v1/log?event=" + "x" * 4096)),
+            "long request line": (414, encode_request("GET", "/v1/log?event=" + "x" * 4096)),
             "large body": (413, encode_request("POST", "/v1/log", " " * ((1 << 20) + 1))),
         }
         for name, (expected_code, request) in cases.items():

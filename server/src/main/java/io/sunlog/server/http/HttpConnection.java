@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -16,7 +15,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.sunlog.api.v1.Response;
-import io.sunlog.inventory.Limits;
 import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ConnectionLimiter;
 import io.sunlog.server.network.MemoryAccount;
@@ -236,15 +234,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
     if (exchange == null) {
       return;
     }
-    Throwable failure = message.decoderResult().cause();
-    if (failure != null) {
+    if (message.decoderResult().isFailure()) {
       exchange.keepAlive = false;
-      refuseExchange(
-          exchange,
-          failure instanceof TooLongFrameException
-              ? Responses.TOO_LARGE
-              : Responses.INVALID_ARGUMENT,
-          "malformed HTTP request: " + Limits.quoteText(String.valueOf(failure.getMessage())));
+      exchange.setResponse(HttpResponses.encodeMalformedRefusal(message));
+      enqueueExchange(exchange);
     } else if (message instanceof HttpContent content) {
       readContent(exchange, content);
     } else {

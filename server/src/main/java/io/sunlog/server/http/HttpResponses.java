@@ -1,8 +1,12 @@
 package io.sunlog.server.http;
 
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
@@ -30,6 +34,24 @@ final class HttpResponses {
     return new EncodedResponse(
         HEADS.computeIfAbsent(status, HttpResponses::encodeHead),
         JsonResponseWriter.encodeResponse(response));
+  }
+
+  /** Returns the refusal of {@code part}, which the decoder has marked as failed. */
+  static EncodedResponse encodeMalformedRefusal(HttpObject part) {
+    Throwable failure = part.decoderResult().cause();
+    Response refusal =
+        Responses.createInvalid(
+                failure instanceof TooLongFrameException
+                    ? Responses.TOO_LARGE
+                    : Responses.INVALID_ARGUMENT,
+                "malformed HTTP request: " + Limits.quoteText(String.valueOf(failure.getMessage())))
+            .build();
+    // RFC 9112, section 3, requires this status.
+    return part instanceof HttpRequest && failure instanceof TooLongHttpLineException
+        ? new EncodedResponse(
+            encodeHead(HttpResponseStatus.REQUEST_URI_TOO_LONG),
+            JsonResponseWriter.encodeResponse(refusal))
+        : encodeResponse(refusal, false);
   }
 
   /** Returns the 405 for a path that takes only {@code methods}. */

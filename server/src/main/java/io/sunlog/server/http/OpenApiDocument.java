@@ -32,9 +32,10 @@ public final class OpenApiDocument {
       "Any replica or gateway takes any request. A write carries a client_id from createClient,"
           + " and a sequence that counts from 1. Resending it unchanged returns its first result.";
   private static final String FAILURE_DESCRIPTION =
-      "rejected (409; 404 for a read): decided, with no effect. invalid (400, 401, 403, 404, 413):"
-          + " this attempt was refused. unknown (503, 504): a write may take effect, so resend it"
-          + " unchanged. unknown (410): its result is no longer kept, and it will never run again.";
+      "rejected (409; 404 for a read): decided, with no effect. invalid (400, 401, 403, 404, 413,"
+          + " 414): this attempt was refused. unknown (503, 504): a write may take effect, so"
+          + " resend it unchanged. unknown (410): its result is no longer kept, and it will never"
+          + " run again.";
   private static final String STREAM_DESCRIPTION =
       "Server-sent events: snapshot {index, states}, change {index, seats, state}, and end with a"
           + " Failure. An event's id is a resume_token, which Last-Event-ID may also carry.";
