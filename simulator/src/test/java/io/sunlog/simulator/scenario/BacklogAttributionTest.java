@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A link has a backlog whose cause is a follower or the load, and not the leader. */
 class BacklogAttributionTest extends LivenessScenario {
@@ -97,8 +99,9 @@ class BacklogAttributionTest extends LivenessScenario {
   }
 
   /** The 4 MB need 13 s to reach 8 followers. */
-  @Test
-  void retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites() {
+  @ParameterizedTest
+  @ValueSource(ints = {20, 10})
+  void retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites(int megabits) {
     startCluster();
     List<Request> writes = new ArrayList<>();
     for (int gateway : getAllReplicas()) {
@@ -106,7 +109,7 @@ class BacklogAttributionTest extends LivenessScenario {
       for (int count = 0; count < 492; count++) {
         writes.add(client.assignSequence(InventoryRequests.appendRecord(900)));
       }
-      network.capBandwidth(gateway, 20 * MEGABIT, ofMinutes(5));
+      network.capBandwidth(gateway, megabits * MEGABIT, ofMinutes(5));
     }
     for (int index = 0; index < writes.size(); index++) {
       submitUntilOk(index / 492, writes.get(index));
