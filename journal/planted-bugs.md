@@ -181,3 +181,27 @@ The eight survivors above have tests, or went with their rules. All 518 planted 
 | `answered-heartbeats-not-checked`, `failed-leader-campaigns-during-fetch` | Not traced. The durable counter and the changed fetch of a tail may have made their rules redundant | **None: they survive their own tests.** The other scenarios and the seeds were not run against them |
 
 Each of the first seven is now caught, and its test passes without it.
+
+## Before release 0.1.0
+
+All 609 planted bugs ran on 13f822d0, and 602 were caught. The other seven passed their own tests, and the search of all scenarios exceeded its 600 s on the busy machine, as did the run of the seeds without a bug.
+Each of the seven now fails its test, which passes without it. No rule was missing from the product; later rules had masked the tests.
+
+| Bug | Cause | Change |
+|---|---|---|
+| `commit-earlier-term` | A term's first commit includes its padding, which implies the rule | The bug removes both conditions |
+| `conditional-commit-without-boot-id`, `conditional-commit-with-unconfirmed-start` | The leader withdrew its offer before the gateway's fsync, so the test asserted nothing about the gateway | The test holds the withdrawal back |
+| `lost-commit-index-awaited` | The next leader's padding passed the five lost indexes | A second case loses 2,000 |
+| `skipped-sequence-runs-twice` | An earlier step of the test had expired the skipped sequences | A new test without that step |
+| `no-operator-reserve` | The bug called a check that now always passes without a leader | It asks the gate directly |
+| `retries-sustain-backlog` | At 20 Mbit/s the initial window is small enough | A second case has 10 Mbit/s |
+
+The search for the last case found HANG-260. The longest gap in a gateway's writes, of 15 s observed, from 20 s after a burst of 4 MB whose callers retry:
+
+| Each replica's link, Mbit/s | 20 | 10 | 6 | 4 | 2 |
+|---|---|---|---|---|---|
+| As it is, s | 3.0 | 8.7 | 8.8 | 15 | 15 |
+| Without the window's reaction to congestion | 0.9 | 15 | 15 | 15 | 15 |
+
+At 4 Mbit/s the term reached 24 in two minutes, and nothing committed in the first 20 s. The probable cause, by arithmetic: the initial window is sized for the design rate, about 570 KB in Tokyo, so each copy of it delays the leader's heartbeats by over a second, and a new leader begins with it again once the congestion is forgotten.
+A smaller initial window would delay the backlog after every election at the peak, on links that are 250 times faster. That trade was not made.

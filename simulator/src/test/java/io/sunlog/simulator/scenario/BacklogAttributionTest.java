@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link has a backlog whose cause is a follower or the load, and not the leader. */
 class BacklogAttributionTest extends LivenessScenario {
@@ -102,6 +103,16 @@ class BacklogAttributionTest extends LivenessScenario {
   @ParameterizedTest
   @ValueSource(ints = {20, 10})
   void retriesAtAllGatewaysDoNotSustainTheBacklogOfSmallWrites(int megabits) {
+    assertWritesResumeDuringRetries(megabits);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-260", withExceptions = AssertionError.class)
+  void retriesOnLinksOfFourMegabitsDoNotSustainElections() {
+    assertWritesResumeDuringRetries(4);
+  }
+
+  private void assertWritesResumeDuringRetries(int megabits) {
     startCluster();
     List<Request> writes = new ArrayList<>();
     for (int gateway : getAllReplicas()) {
