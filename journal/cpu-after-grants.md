@@ -41,3 +41,15 @@ On an idle machine with 32 Intel cores, one run with grants and two without (the
 So grants cost about a tenth of the CPU time, and the neighbours' write p99: a tenth of their catalog's traffic is for other regions' events, and such a write passes through the distant holder.
 
 The target is not reachable with these batch intervals: the cost is for each iteration, and longer intervals contradict the target of a p99 within 3 ms of the floor.
+
+## Grants stay the default
+
+The neighbours' p99 is that of their writes to a distant region's events, a tenth of their catalog's traffic. It is not a fault of this implementation.
+If the holder's region answers a linearizable read in 21 ms without asking the leader, it must learn of each write before that write is acknowledged. Without clocks the writer needs its reply, so the write takes a round trip to the holder: about 240 ms from Seoul to Frankfurt.
+
+| Option | Who gains | Who pays |
+|---|---|---|
+| **Grants, as they are** | Every distant region's reads of its own events, and a second sale's reads: 24 ms instead of over 200 | Writes to another region's events; a tenth of the CPU time |
+| No grants by default | Those writes, if they come from beside the leader | The mean of all operations, 55 to 65 ms, and every read of an overlapping sale |
+
+Four operations in five are reads, and the home sale's writes are the same either way, so grants are better overall. `regional_leases: false` selects the other design.

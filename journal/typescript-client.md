@@ -51,3 +51,31 @@ One replica on loopback, which shared two cores with the client and other work; 
 16,000 concurrent appends completed at 4,400 a second, with 215 µs of the client's CPU time each.
 The tests also passed once on nine replicas with `paired.yaml`'s delays, and the client worked with TLS and each kind of refused token.
 Besides the test's generator, OpenAPI Generator 7.27 found no issue in the document, and its `typescript-fetch` client bought two seats.
+
+### The operations for baskets, groups and presales
+
+`scripts/time-operations.js`, one run of 40 calls each, on three replicas without delays that shared four busy cores with the client. Large is 1,000 seats or codes, a channel of 50,000 seats, 100 writes or orders, or 64 KiB.
+
+| Median; maximum, ms | Small | Large |
+|---|---|---|
+| `createGroup` | 3.8; 8.9 | 4.8; 10.9 |
+| `updateGroup` | 4.0; 10.8 | 2.7; 12.9 |
+| `createEvent` | 4.1; 10.7 | 4.1; 13.9 |
+| `updateEvent` | 4.4; 18.3 | 3.6; 18.1 |
+| `getGroup` | 3.4; 8.9 | 2.0; 5.3 |
+| `setChannel` | 4.0; 13.7 | 4.4; 14.2 |
+| `setAccessCodes` | 4.8; 14.4 | 5.2; 16.1 |
+| `listChannels` | 2.9; 7.9 | 2.6; 11.0 |
+| `listAccessCodes` | 2.7; 9.5 | 3.5; 12.4 |
+| `createHold` | 4.7; 14.3 | 3.3; 11.0 |
+| `purchaseHold` | 4.8; 13.9 | 4.7; 11.7 |
+| `transferOrder` | 5.9; 12.6 | 5.2; 17.9 |
+| `checkIn` | 4.7; 12.3 | 4.7; 11.7 |
+| `executeTransaction` | 5.8; 16.7 | 7.8; 18.9 |
+| `listBuyerOrders` | 3.4; 7.9 | 4.8; 13.7 |
+| `appendRecord` | 4.7; 11.4 | 6.9; 13.7 |
+| `readLog` | 12.0; 26.3 | 13.5; 22.9 |
+| `deleteEvent` | 4.4; 10.0 | 4.2; 13.3 |
+| `deleteGroup` | 3.8; 12.1 | 2.9; 8.7 |
+
+No size matters beside the round trip and the fsyncs. The worst gap is the read of a record directly after its append, at three times the other reads; it was not traced.
