@@ -3,6 +3,7 @@ package io.sunlog.bench.load;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.sunlog.bench.load.ClientPool.Route;
 import io.sunlog.bench.workload.Schedule;
+import io.sunlog.bench.workload.ScheduledPhase;
 import io.sunlog.bench.workload.Workload;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Transport;
@@ -20,6 +21,11 @@ import java.util.Map;
  */
 public record ConnectionPlan(Transport transport, int connectionCount, int socketLimit) {
   private static final int MAX_SHARDS_PER_REGION = 20;
+  private static final double BATCHED_RATE_PER_SHARD = 70_000;
+  private static final double UNBATCHED_RATE_PER_SHARD = 10_000;
+
+  /** A write costs its shard about 13 µs, several times as much as a read. */
+  private static final double BATCHED_WRITES_PER_SHARD = 21_000;
 
   /** For jars, history files, event loops and the connections that carry only probes. */
   private static final int RESERVED_DESCRIPTORS = 1024;
@@ -86,7 +92,7 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
     for (int regionIndex = 0; regionIndex < regions.size(); regionIndex++) {
       String region = regions.get(regionIndex);
       int clientCount = getPartSize(workload.clientCount(), regions.size(), regionIndex);
-      int shardCount = Math.min(clientCount, getShardCount(schedule.getPeakRate(region)));
+      int shardCount = Math.min(clientCount, getShardCount(schedule, region));
       Route route = routes.get(region);
       if (route != null) {
         int perReplica = getConnectionsPerReplica(route, shardCount, regions.size());
@@ -114,10 +120,21 @@ public record ConnectionPlan(Transport transport, int connectionCount, int socke
     return Math.clamp(socketLimit / poolCount, 1, defaults.getConnectionsPerReplica());
   }
 
-  /** Returns how many event loops a region's peak rate needs, leaving each idle time. */
-  private int getShardCount(double peakRate) {
+  /** Returns how many event loops a region's busiest phase needs, leaving each idle time. */
+  private int getShardCount(Schedule schedule, String region) {
     // Requests that are spread over many connections form no batches.
-    double ratePerShard = transport == Transport.STREAM && connectionCount == 0 ? 70_000 : 10_000;
-    return Math.clamp((long) Math.ceil(peakRate / ratePerShard), 1, MAX_SHARDS_PER_REGION);
+    boolean batched = transport == Transport.STREAM && connectionCount == 0;
+    double shardCount = 0;
+    for (ScheduledPhase phase : schedule.phases()) {
+      double rate = phase.getRegionRate(region, phase.endNanos());
+      double writeRate = rate * (1 - phase.phase().readFraction());
+      shardCount =
+          Math.max(
+              shardCount,
+              batched
+                  ? Math.max(rate / BATCHED_RATE_PER_SHARD, writeRate / BATCHED_WRITES_PER_SHARD)
+                  : rate / UNBATCHED_RATE_PER_SHARD);
+    }
+    return Math.clamp((long) Math.ceil(shardCount), 1, MAX_SHARDS_PER_REGION);
   }
 }

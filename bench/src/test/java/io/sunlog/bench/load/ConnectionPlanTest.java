@@ -25,6 +25,15 @@ class ConnectionPlanTest {
   }
 
   @Test
+  void givesWritesMoreShardsThanReadsAtTheSameRate() throws IOException {
+    ConnectionPlan plan = new ConnectionPlan(Transport.STREAM, 0, 19_000);
+
+    // Each shard has one connection to each of two gateways.
+    assertThat(countSockets("watched-sale", plan)).containsExactly(6L);
+    assertThat(countSockets("gateway-peak", plan)).containsExactly(6L);
+  }
+
+  @Test
   void keepsFullHttpPoolsWithinTheLimit() throws IOException {
     for (int limit : List.of(512, 19_000)) {
       assertThat(countSockets("follow-the-sun", new ConnectionPlan(Transport.HTTP, 0, limit)))
