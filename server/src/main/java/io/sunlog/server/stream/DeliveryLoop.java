@@ -1,8 +1,10 @@
 package io.sunlog.server.stream;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Writes the streams of one event loop in slices of a few hundred microseconds. The loop polls its
@@ -15,7 +17,10 @@ final class DeliveryLoop {
   private static final int STEP_OVERHEAD_BYTES = 256;
   private static final int SLICE_BYTES = 192 << 10;
 
-  private final Executor eventLoop;
+  /** A step runs up to this early, so that one wake-up of the loop serves several. */
+  private static final long MAX_ADVANCE_NANOS = 2_000_000;
+
+  private final EventExecutor eventLoop;
   private final Executor afterPollExecutor;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private boolean scheduled;
@@ -28,9 +33,14 @@ final class DeliveryLoop {
     abstract int runStep();
 
     abstract boolean hasSteps();
+
+    /** Returns the time until the next step is due, which may be negative. */
+    long getDelayNanos() {
+      return 0;
+    }
   }
 
-  DeliveryLoop(Executor eventLoop, Executor afterPollExecutor) {
+  DeliveryLoop(EventExecutor eventLoop, Executor afterPollExecutor) {
     this.eventLoop = eventLoop;
     this.afterPollExecutor = afterPollExecutor;
   }
@@ -44,11 +54,26 @@ final class DeliveryLoop {
     }
   }
 
+  long getTimeNanos() {
+    return eventLoop.ticker().nanoTime();
+  }
+
+  /** Runs the next step of {@code task} when it is due. */
   void queueTask(Task task) {
-    if (!task.queued) {
-      task.queued = true;
-      tasks.addLast(task);
+    if (task.queued) {
+      return;
     }
+    task.queued = true;
+    long delayNanos = task.getDelayNanos();
+    if (delayNanos <= MAX_ADVANCE_NANOS) {
+      addDueTask(task);
+    } else if (!eventLoop.isShuttingDown()) {
+      var _ = eventLoop.schedule(() -> addDueTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void addDueTask(Task task) {
+    tasks.addLast(task);
     if (!scheduled) {
       scheduled = true;
       executeAction(this::runSlice);

@@ -134,8 +134,11 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
         confirmed
             && previous != null
             && requestedBarrierNumber > previous.confirmation().barrierNumber();
+    // If the history is shorter than a rotation, every watcher may need the snapshot.
+    boolean needsLatest =
+        admitsWatchers || history.size() < FollowerGroup.PUBLICATIONS_PER_ROTATION;
     long requiredIndex =
-        admitsWatchers && !history.isEmpty() ? history.getLast().index() : historyIndex;
+        needsLatest && !history.isEmpty() ? history.getLast().index() : historyIndex;
     if (snapshot == null || snapshot.getResponse().getIndex() < requiredIndex) {
       var update = SeatUpdate.newBuilder().setStatesBytes(ByteString.copyFrom(states));
       snapshot = encodeMessage(createMessage(position, update));

@@ -1,5 +1,6 @@
 package io.sunlog.server.stream;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
@@ -188,7 +189,8 @@ public final class StreamHub {
     DeliveryLoop loop =
         loops.computeIfAbsent(
             network.getCurrentEventLoop(),
-            eventLoop -> new DeliveryLoop(eventLoop, network.getCurrentAfterPollExecutor()));
+            eventLoop ->
+                new DeliveryLoop((EventExecutor) eventLoop, network.getCurrentAfterPollExecutor()));
     return new Follower.Context(
         output, caller, loop, requestedBarrierNumber, () -> leaveTopic(key, topic));
   }
@@ -223,7 +225,7 @@ public final class StreamHub {
     for (Topic topic : ended) {
       topic.subscription.cancel();
       topic.releaseResources();
-      topic.wakeFollowers();
+      topic.wakeFollowers(0);
     }
     return remaining;
   }
@@ -255,19 +257,23 @@ public final class StreamHub {
         long nowNanos = System.nanoTime();
         finishBarrier(open, nowNanos);
         startBarrier(nowNanos);
-        long delayNanos = publishNanos + computeIntervalNanos() - nowNanos;
+        long intervalNanos = computeIntervalNanos();
+        long delayNanos =
+            publishNanos + intervalNanos / FollowerGroup.PUBLICATIONS_PER_ROTATION - nowNanos;
         if (delayNanos <= 0) {
           publishNanos = nowNanos;
-          open.forEach(topic -> publishTopic(topic, nowNanos));
+          open.forEach(topic -> publishTopic(topic, intervalNanos, nowNanos));
         }
         LockSupport.parkNanos(
             delayNanos <= 0 ? POLL_INTERVAL_NANOS : Math.min(delayNanos, POLL_INTERVAL_NANOS));
       }
     }
 
-    private void publishTopic(Topic topic, long nowNanos) {
+    private void publishTopic(Topic topic, long intervalNanos, long nowNanos) {
       try {
-        topic.publishUpdates(confirmation, nowNanos);
+        if (topic.publishUpdates(confirmation, nowNanos)) {
+          topic.wakeFollowers(intervalNanos);
+        }
       } catch (RuntimeException | Error failure) {
         LOGGER.error("Ending the streams of a topic that cannot be published", failure);
         topic.abortStreams(

@@ -90,8 +90,11 @@ abstract class Topic implements StreamSource.Listener {
     return message;
   }
 
-  /** Publishes the additions and the {@code latest} barrier. Only the hub's thread calls it. */
-  final synchronized void publishUpdates(Confirmation latest, long nowNanos) {
+  /**
+   * Publishes the additions and the {@code latest} barrier, and returns whether the followers have
+   * anything new. Only the hub's thread calls it.
+   */
+  final synchronized boolean publishUpdates(Confirmation latest, long nowNanos) {
     long sourceIndex = getSourceIndex();
     if (sourceIndex >= awaited.index()) {
       reached = sourceIndex >= latest.index() ? latest : awaited;
@@ -117,13 +120,12 @@ abstract class Topic implements StreamSource.Listener {
       sourceContactNanos = nowNanos;
       subscription.requestIndex();
     }
-    if (sourceIndex >= 0 && publishView(reached, awaited, nowNanos)) {
-      wakeFollowers();
-    }
+    boolean changed = sourceIndex >= 0 && publishView(reached, awaited, nowNanos);
     publishedFailure = failure;
+    return changed;
   }
 
-  final void wakeFollowers() {
-    groups.values().forEach(FollowerGroup::wakeFollowers);
+  final void wakeFollowers(long rotationNanos) {
+    groups.values().forEach(group -> group.wakeFollowers(rotationNanos));
   }
 }
