@@ -2,7 +2,10 @@ package io.sunlog.bench.watch;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -20,14 +23,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The main class of a watcher process, which ends with its standard input. */
 public final class WatcherPool {
   /** Bounds the concurrent handshakes. */
   private static final int MAX_CONNECTING_COUNT = 1000;
+
+  /** About a third of a core. More loops would each wake up for fewer sockets. */
+  private static final int WATCHERS_PER_EVENT_LOOP = 7000;
 
   private static final Duration ATTACH_PROGRESS_TIMEOUT = Duration.ofSeconds(15);
 
@@ -110,11 +119,7 @@ public final class WatcherPool {
 
   /** Returns the number of watchers that have a map, once that stops growing. */
   private int attachWatchers() throws InterruptedException {
-    EventLoopGroup loops =
-        new MultiThreadIoEventLoopGroup(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
-            new DefaultThreadFactory("watchers", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    EventLoopGroup loops = createEventLoops();
     int seenCount = 0;
     long progressNanos = System.nanoTime();
     while (seenCount < assignment.watcherCount()
@@ -135,6 +140,29 @@ public final class WatcherPool {
       }
     }
     return seenCount;
+  }
+
+  /**
+   * Creates loops that sleep between polls. A server's write to a loopback socket would otherwise
+   * pay for waking its reader, which a browser's machine does. The sleep counts as delay.
+   */
+  private EventLoopGroup createEventLoops() {
+    return new MultiThreadIoEventLoopGroup(
+        Math.ceilDiv(assignment.watcherCount(), WATCHERS_PER_EVENT_LOOP),
+        new DefaultThreadFactory("watchers", true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory handlers, Object... arguments) {
+        return new SingleThreadIoEventLoop(this, executor, handlers) {
+          @Override
+          protected int runIo() {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(TIME_RESOLUTION_MILLIS));
+            return super.runIo();
+          }
+        };
+      }
+    };
   }
 
   private int countMatches(String states) {
