@@ -22,6 +22,13 @@ enum EventEncoding implements StreamMessage.Encoding {
     public byte[] encodeMessage(StreamMessage message) {
       return Gzip.compressBlock(message.getBytes(PLAIN));
     }
+  },
+  /** The {@link ContentChecksum} of the plain form. It is not sent. */
+  CHECKSUM {
+    @Override
+    public byte[] encodeMessage(StreamMessage message) {
+      return ContentChecksum.computeChecksum(message.getBytes(PLAIN)).encodeChecksum();
+    }
   };
 
   /** Returns the last event, whose data is the JSON form of {@code failure}. */

@@ -105,7 +105,8 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
     for (StreamMessage message : messages) {
       parts.add(message.getBytes(getEncoding()));
       if (gzip != null) {
-        gzip.recordContent(message.getBytes(EventEncoding.PLAIN));
+        gzip.recordContent(
+            ContentChecksum.decodeChecksum(message.getBytes(EventEncoding.CHECKSUM)));
       }
     }
     writing = true;

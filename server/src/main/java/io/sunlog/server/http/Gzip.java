@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 
@@ -25,7 +24,7 @@ final class Gzip {
   private static final Pattern ACCEPTED =
       Pattern.compile("(?i)(?:^|,)\\s*+gzip\\s*+(?:,|$|;\\s*+q=(?!0(?:\\.0*+)?+\\s*+(?:,|$)))");
 
-  private final CRC32 checksum = new CRC32();
+  private int crc;
   private int sizeBytes;
 
   static boolean isAcceptedBy(HttpRequest request) {
@@ -61,15 +60,19 @@ final class Gzip {
 
   /** Records the uncompressed {@code content} of the body's next block. */
   void recordContent(byte[] content) {
-    checksum.update(content);
-    sizeBytes += content.length;
+    recordContent(ContentChecksum.computeChecksum(content));
+  }
+
+  void recordContent(ContentChecksum checksum) {
+    crc = checksum.extendCrc(crc);
+    sizeBytes += checksum.sizeBytes();
   }
 
   byte[] encodeTrailer() {
     return ByteBuffer.allocate(EMPTY_FINAL_BLOCK.length + 2 * Integer.BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
         .put(EMPTY_FINAL_BLOCK)
-        .putInt((int) checksum.getValue())
+        .putInt(crc)
         .putInt(sizeBytes)
         .array();
   }
