@@ -128,6 +128,9 @@ launch_sunlog() {
       fi
       ;;
   esac
+  if [[ ${1:-} == gateway || " $* " =~ ^\ bench\ (.*\ )?--api[\ =](http|grpc)\  ]]; then
+    java_options+=("@$option_files/single-request.options")
+  fi
   # The JVM logs to standard output by default, which would corrupt --json. ZGC's warning about
   # vm.max_map_count concerns only the maximum heap of a large machine, which no command reaches.
   java_options+=(-Xlog:disable '-Xlog:all=warning,gc=error,pagesize=error:stderr')

@@ -56,6 +56,7 @@ def compare_targets(directory, cluster, options):
     echo_port = options.base_port + 50
     thread_count = min(3, max(1, len(options.server_cores) - 1))
     echo_command = [*java, f"@{ROOT}/distribution/jvm/replica.options", "-Xmx1g"]
+    echo_command += [f"@{ROOT}/distribution/jvm/single-request.options"]
     echo_command += [TOOL_DIRECTORY / "EchoServer.java", str(echo_port), str(thread_count)]
     echo_command += [next((credentials / "replicas").glob(f"*/replica.{kind}")) for kind in ("crt", "key")]
     with subprocess.Popen(echo_command, stdout=subprocess.PIPE) as echo:
@@ -105,7 +106,8 @@ def main():
         topology, directory = Path(temporary, "one.yaml"), Path(temporary, "cluster")
         topology.write_text("regions: {local: 1}\n")
         # A local cluster on few cores would otherwise get the options of a small machine.
-        server_options = f"-XX:-UseSerialGC -XX:TieredStopAtLevel=4 -Xmx1g @{ROOT}/distribution/jvm/replica.options"
+        os.environ["SUNLOG_JAVA_OPTIONS"] = "-XX:ActiveProcessorCount=8"
+        server_options = f"-XX:ActiveProcessorCount={min(4, len(options.server_cores))} -Xmx1g"
         extra_options = os.environ.get("SUNLOG_REPLICA_JAVA_OPTIONS", "")
         os.environ["SUNLOG_REPLICA_JAVA_OPTIONS"] = f"{server_options} {extra_options}"
         command = [options.sunlog, "cluster", "up", "--dir", directory, "--topology", topology]

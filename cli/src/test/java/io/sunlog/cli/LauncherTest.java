@@ -41,6 +41,18 @@ class LauncherTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"serve, 9", "gateway, 15"})
+  void onlyAGatewayGetsTheOptionsForSingleRequests(
+      String command, String expectedLevel, @TempDir Path directory) throws Exception {
+    String expression =
+        "java.lang.management.ManagementFactory.getPlatformMXBean("
+            + "com.sun.management.HotSpotDiagnosticMXBean.class)"
+            + ".getVMOption(\"MaxInlineLevel\").getValue()";
+
+    assertThat(readOutput(createLauncher(directory, expression, command))).endsWith(expectedLevel);
+  }
+
+  @ParameterizedTest
   @CsvSource({"max, 40", "268435456, 40", "1073741824, 70", "3221225472, 50", "8589934592, 40"})
   void givesASmallContainerALargerShareOfItsMemory(
       String limit, int expectedPercent, @TempDir Path directory) throws Exception {

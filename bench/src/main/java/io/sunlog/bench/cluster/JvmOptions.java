@@ -75,6 +75,13 @@ record JvmOptions(int coreCount, long memoryMib, boolean hugePages) {
     return options;
   }
 
+  /** Returns the options of a gateway in a cluster whose replicas have {@code replicaOptions}. */
+  static List<String> getGatewayOptions(List<String> replicaOptions) throws IOException {
+    List<String> options = new ArrayList<>(replicaOptions);
+    options.addAll(readOptionFile("single-request.options"));
+    return options;
+  }
+
   private List<String> getSunlogOptions(long availableMib, boolean preTouch) throws IOException {
     List<String> options = new ArrayList<>(readOptionFile("replica.options"));
     long heapMib = Math.min(availableMib, HEAP_MIB);

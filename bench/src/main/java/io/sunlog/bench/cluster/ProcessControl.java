@@ -48,20 +48,20 @@ final class ProcessControl {
   void startReplicas(Collection<String> ids, boolean preTouch) throws IOException {
     Confinement confinement = Confinement.parseEnvironment(System.getenv());
     int replicaCount = state.topology().replicas().size();
-    List<String> arguments =
-        JvmOptions.mergeOptions(
-            JvmOptions.detectMachine()
-                .getReplicaOptions(state.replicaMainClass(), replicaCount, preTouch, confinement),
-            readExtraOptions(REPLICA_OPTIONS_VARIABLE));
-    arguments.add(state.replicaMainClass());
+    List<String> replicaOptions =
+        JvmOptions.detectMachine()
+            .getReplicaOptions(state.replicaMainClass(), replicaCount, preTouch, confinement);
     for (String id : ids) {
       int replicaIndex = state.topology().getReplicaIds().indexOf(id);
       boolean isGateway = replicaIndex < 0;
+      List<String> arguments =
+          JvmOptions.mergeOptions(
+              isGateway ? JvmOptions.getGatewayOptions(replicaOptions) : replicaOptions,
+              readExtraOptions(REPLICA_OPTIONS_VARIABLE));
+      arguments.addAll(
+          List.of(state.replicaMainClass(), isGateway ? "gateway" : "serve", "--config"));
       startJvm(
-          id,
-          isGateway ? List.of() : confinement.createCommandPrefix(replicaIndex),
-          Stream.concat(arguments.stream(), Stream.of(isGateway ? "gateway" : "serve", "--config"))
-              .toList());
+          id, isGateway ? List.of() : confinement.createCommandPrefix(replicaIndex), arguments);
     }
   }
 

@@ -21,6 +21,12 @@ class JvmOptionsTest {
   }
 
   @Test
+  void gatewayOptionsFollowAndOverrideTheReplicaOptions() throws IOException {
+    assertThat(JvmOptions.getGatewayOptions(readOptions("replica.options")))
+        .containsSubsequence("-XX:+UseZGC", "-XX:MaxInlineLevel=9", "-XX:MaxInlineLevel=15");
+  }
+
+  @Test
   void givesAnotherSystemOnlyItsOwnOptionsAndAFixedHeap() throws IOException {
     List<String> expected = new ArrayList<>(readOptions("baseline.options"));
     expected.addAll(
