@@ -5,28 +5,42 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatList;
-import io.sunlog.api.v1.Section;
 import io.sunlog.client.security.Credentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a request to HTTP: the fields outside its path form a query or a JSON body. */
 final class HttpRequestWriter {
   private static final JsonFactory JSON_FACTORY = new JsonFactory();
   private static final byte[] EMPTY_BODY = {};
+
+  /** The case of a request's oneof, and the values of that message's fields. */
+  private record Operation(FieldDescriptor field, Map<FieldDescriptor, List<Object>> fields) {
+    /** Removes the field {@code name}, and returns its value or its default. */
+    Object takeValue(String name) {
+      for (var entry : fields.entrySet()) {
+        if (entry.getKey().getName().equals(name)) {
+          Object value = entry.getValue().get(0);
+          fields.remove(entry.getKey());
+          return value;
+        }
+      }
+      return field.getMessageType().findFieldByName(name).getDefaultValue();
+    }
+  }
 
   private HttpRequestWriter() {}
 
@@ -40,19 +54,15 @@ final class HttpRequestWriter {
       @Nullable Credentials credentials,
       ByteBufAllocator allocator) {
     HttpRoute route = HttpRoute.getRoute(request.getOperationCase());
-    FieldDescriptor operation =
-        Request.getDescriptor().findFieldByNumber(request.getOperationCase().getNumber());
-    Message message = (Message) request.getField(operation);
-    Map<FieldDescriptor, Object> fields = new LinkedHashMap<>(message.getAllFields());
+    Operation operation = Objects.requireNonNull(findOperation(request.toByteString()));
+    Map<FieldDescriptor, List<Object>> fields = operation.fields();
     StringBuilder head = new StringBuilder(256).append(route.method().name()).append(" /v1");
     for (String segment : route.segments()) {
-      if (segment.startsWith(":")) {
-        var field = message.getDescriptorForType().findFieldByName(segment.substring(1));
-        fields.remove(field);
-        head.append('/').append(encodeComponent(message.getField(field)));
-      } else {
-        head.append('/').append(segment);
-      }
+      head.append('/')
+          .append(
+              segment.startsWith(":")
+                  ? encodeComponent(operation.takeValue(segment.substring(1)))
+                  : segment);
     }
     boolean hasBody = route.method().equals(HttpMethod.POST);
     if (!hasBody) {
@@ -66,7 +76,9 @@ final class HttpRequestWriter {
     byte[] body =
         hasBody
             ? encodeBody(fields)
-            : request.hasGetStatus() ? message.getUnknownFields().toByteArray() : EMPTY_BODY;
+            : request.hasGetStatus()
+                ? request.getGetStatus().getUnknownFields().toByteArray()
+                : EMPTY_BODY;
     if (body.length > 0) {
       head.append("\r\ncontent-type: application/json\r\ncontent-length: ").append(body.length);
     }
@@ -77,12 +89,24 @@ final class HttpRequestWriter {
         .writeBytes(body);
   }
 
-  private static void appendQuery(StringBuilder target, Map<FieldDescriptor, Object> fields) {
+  private static @Nullable Operation findOperation(ByteString request) {
+    for (var entry : WireFields.readFields(Request.getDescriptor(), request).entrySet()) {
+      FieldDescriptor field = entry.getKey();
+      if (entry.getValue().get(0) instanceof ByteString message) {
+        return new Operation(field, WireFields.readFields(field.getMessageType(), message));
+      }
+    }
+    return null;
+  }
+
+  private static void appendQuery(StringBuilder target, Map<FieldDescriptor, List<Object>> fields) {
     char separator = '?';
     for (var field : fields.entrySet()) {
-      target.append(separator).append(field.getKey().getName());
-      target.append('=').append(encodeComponent(field.getValue()));
-      separator = '&';
+      for (Object value : field.getValue()) {
+        target.append(separator).append(field.getKey().getName());
+        target.append('=').append(encodeComponent(value));
+        separator = '&';
+      }
     }
   }
 
@@ -90,72 +114,73 @@ final class HttpRequestWriter {
     return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
   }
 
-  private static byte[] encodeBody(Map<FieldDescriptor, Object> fields) {
+  private static byte[] encodeBody(Map<FieldDescriptor, List<Object>> fields) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(256);
     try (JsonGenerator json = JSON_FACTORY.createGenerator(output)) {
-      writeObject(json, fields);
+      json.writeStartObject();
+      writeFields(json, fields);
+      json.writeEndObject();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return output.toByteArray();
   }
 
-  private static void writeObject(JsonGenerator json, Map<FieldDescriptor, Object> fields)
+  private static void writeFields(JsonGenerator json, Map<FieldDescriptor, List<Object>> fields)
       throws IOException {
-    json.writeStartObject();
-    writeFields(json, fields);
-    json.writeEndObject();
-  }
-
-  private static void writeFields(JsonGenerator json, Map<FieldDescriptor, Object> fields)
-      throws IOException {
-    for (var field : fields.entrySet()) {
-      json.writeFieldName(field.getKey().getName());
-      writeValue(json, field.getValue());
+    for (var entry : fields.entrySet()) {
+      FieldDescriptor field = entry.getKey();
+      json.writeFieldName(field.getName());
+      if (field.isRepeated()) {
+        writeElements(json, field, entry.getValue());
+      } else {
+        writeValue(json, field, entry.getValue().get(0));
+      }
     }
   }
 
-  /** Writes a write of a transaction as its operation's name and fields. */
-  private static void writeOperation(JsonGenerator json, Request write) throws IOException {
-    FieldDescriptor operation =
-        Request.getDescriptor().findFieldByNumber(write.getOperationCase().getNumber());
-    json.writeStartObject();
-    if (operation != null) {
-      json.writeStringField("operation", operation.getName());
-      writeFields(json, ((Message) write.getField(operation)).getAllFields());
+  private static void writeElements(JsonGenerator json, FieldDescriptor field, List<Object> values)
+      throws IOException {
+    json.writeStartArray();
+    for (Object value : values) {
+      writeValue(json, field, value);
     }
-    json.writeEndObject();
+    json.writeEndArray();
   }
 
-  private static void writeValue(JsonGenerator json, Object value) throws IOException {
-    if (value instanceof Section section
-        && section.getRowsCount() == 0
-        && section.getCategory().isEmpty()) {
-      // Avoids reflection, because an event has up to 4,096 sections.
-      json.writeStartObject();
-      json.writeStringField("name", section.getName());
-      json.writeNumberField("seats", section.getSeats());
-      if (section.getRowLength() != 0) {
-        json.writeNumberField("row_length", section.getRowLength());
-      }
-      json.writeEndObject();
-    } else if (value instanceof SeatList seats) {
-      writeValue(json, seats.getNumbersList());
-    } else if (value instanceof Request write) {
-      writeOperation(json, write);
-    } else if (value instanceof Message message) {
-      writeObject(json, message.getAllFields());
-    } else if (value instanceof ByteString bytes) {
-      json.writeBinary(bytes.toByteArray());
-    } else if (value instanceof List<?> elements) {
-      json.writeStartArray();
-      for (Object element : elements) {
-        writeValue(json, element);
-      }
-      json.writeEndArray();
-    } else {
+  private static void writeValue(JsonGenerator json, FieldDescriptor field, Object value)
+      throws IOException {
+    switch (field.getType()) {
+      case MESSAGE -> writeMessage(json, field.getMessageType(), (ByteString) value);
+      case BYTES -> json.writeBinary(((ByteString) value).toByteArray());
       // A generator without a codec writes strings, numbers and booleans.
-      json.writeObject(value);
+      default -> json.writeObject(value);
+    }
+  }
+
+  /** A list of seats is an array, and a write of a transaction names its operation. */
+  private static void writeMessage(JsonGenerator json, Descriptor type, ByteString message)
+      throws IOException {
+    if (type.equals(SeatList.getDescriptor())) {
+      FieldDescriptor numbers = type.findFieldByNumber(SeatList.NUMBERS_FIELD_NUMBER);
+      writeElements(
+          json, numbers, WireFields.readFields(type, message).getOrDefault(numbers, List.of()));
+      return;
+    }
+    json.writeStartObject();
+    if (type.equals(Request.getDescriptor())) {
+      writeOperation(json, findOperation(message));
+    } else {
+      writeFields(json, WireFields.readFields(type, message));
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeOperation(JsonGenerator json, @Nullable Operation operation)
+      throws IOException {
+    if (operation != null) {
+      json.writeStringField("operation", operation.field().getName());
+      writeFields(json, operation.fields());
     }
   }
 }

@@ -5,12 +5,11 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
-import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Order;
 import io.sunlog.api.v1.OrderResult;
 import io.sunlog.api.v1.Outcome;
@@ -18,24 +17,32 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatList;
-import io.sunlog.api.v1.SectionSummary;
-import io.sunlog.api.v1.TransactionResult;
 import io.sunlog.api.v1.WriteEntry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Converts an HTTP response body to the Response that gRPC returns. Unknown fields are ignored. */
+/**
+ * Converts an HTTP response body to the Response that gRPC returns. Unknown fields are ignored.
+ *
+ * <p>It writes the protobuf encoding and parses that, which is faster than a builder's reflection.
+ */
 final class JsonResponseReader {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final int INITIAL_CAPACITY = 128;
   private static final FieldDescriptor ORDER_FIELD =
       Response.getDescriptor().findFieldByNumber(Response.ORDER_FIELD_NUMBER);
 
   /** {@link Descriptor#findFieldByName} concatenates and hashes a full name for each lookup. */
   private static final Map<Descriptor, Map<String, FieldDescriptor>> FIELDS_BY_NAME =
       new ConcurrentHashMap<>();
+
+  private static final Map<String, FieldDescriptor> RESPONSE_FIELDS =
+      getFieldsByName(Response.getDescriptor());
 
   private JsonResponseReader() {}
 
@@ -57,32 +64,40 @@ final class JsonResponseReader {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new IOException("the data is not a JSON object");
       }
-      readMessage(message, json);
+      ProtoOutput output = new ProtoOutput(INITIAL_CAPACITY);
+      copyFields(message.getDescriptorForType(), json, output);
+      message.mergeFrom(output.getArray(), 0, output.getSize());
       return message;
     }
   }
 
   private static Response readResponse(OperationCase operation, JsonParser json)
       throws IOException {
-    Response.Builder response = Response.newBuilder();
     HttpRoute route = HttpRoute.getRoute(operation);
     // Only the outcome decides whether a purchase's result is an Order or an OrderResult.
     FieldDescriptor resultField =
         operation == OperationCase.PURCHASE_HOLD ? ORDER_FIELD : route.resultField();
-    Message.Builder result =
-        resultField == null ? Empty.newBuilder() : response.newBuilderForField(resultField);
+    Map<String, FieldDescriptor> resultFields =
+        resultField == null ? Map.of() : getFieldsByName(resultField.getMessageType());
+    ProtoOutput header = new ProtoOutput(INITIAL_CAPACITY);
+    ProtoOutput result = new ProtoOutput(INITIAL_CAPACITY);
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      FieldDescriptor field = findField(response, name);
-      readField(
-          field != null && field.getRealContainingOneof() == null ? response : result, name, json);
+      FieldDescriptor field = RESPONSE_FIELDS.get(name);
+      if (field != null && field.getRealContainingOneof() == null) {
+        copyField(field, json, header);
+      } else {
+        copyField(resultFields.get(name), json, result);
+      }
     }
-    Message built = result.build();
-    if (resultField != null
-        && ((response.getOutcome() == Outcome.OUTCOME_OK && route.isResultRequired())
-            || built.getSerializedSize() > 0)) {
-      response.setField(resultField, built);
+    Response.Builder response =
+        Response.newBuilder().mergeFrom(header.getArray(), 0, header.getSize());
+    boolean ok = response.getOutcome() == Outcome.OUTCOME_OK;
+    if (resultField != null && ((ok && route.isResultRequired()) || result.getSize() > 0)) {
+      int offset = header.getSize();
+      header.writePresentBytes(resultField.getNumber(), result.getArray(), 0, result.getSize());
+      response.mergeFrom(header.getArray(), offset, header.getSize() - offset);
     }
-    if (operation == OperationCase.PURCHASE_HOLD && response.getOutcome() == Outcome.OUTCOME_OK) {
+    if (operation == OperationCase.PURCHASE_HOLD && ok) {
       Order order = response.getOrder();
       response.setOrderResult(
           OrderResult.newBuilder()
@@ -94,7 +109,9 @@ final class JsonResponseReader {
 
   /** A logged write names its operation, which gives the types of its request and result. */
   private static WriteEntry readWriteEntry(JsonNode object) throws IOException {
-    Request request = readRequest(object.path("request"));
+    ProtoOutput output = new ProtoOutput(INITIAL_CAPACITY);
+    copyOneofCase(Request.getDescriptor(), "operation", object.path("request"), output);
+    Request request = Request.parseFrom(output.finishMessage());
     return WriteEntry.newBuilder()
         .setClientId(object.path("client_id").asText())
         .setSequence(object.path("sequence").asLong())
@@ -103,29 +120,24 @@ final class JsonResponseReader {
         .build();
   }
 
-  private static Request readRequest(JsonNode object) throws IOException {
-    return readOneofCase(Request.newBuilder(), "operation", object).build();
-  }
-
   /** The result of a write of a transaction names its type, unless it has none. */
-  private static Response readWriteResult(JsonNode object) throws IOException {
-    Response.Builder response =
-        Response.newBuilder()
-            .setOutcome(Outcome.OUTCOME_OK)
-            .setIndex(object.path("index").asLong());
-    return (object.has("result") ? readOneofCase(response, "result", object) : response).build();
+  private static void copyWriteResult(JsonNode object, ProtoOutput output) throws IOException {
+    output.writeNumber(Response.OUTCOME_FIELD_NUMBER, Outcome.OUTCOME_OK_VALUE);
+    output.writeNumber(Response.INDEX_FIELD_NUMBER, object.path("index").asLong());
+    if (object.has("result")) {
+      copyOneofCase(Response.getDescriptor(), "result", object, output);
+    }
   }
 
-  /** Sets the field that {@code object} names in {@code oneofName} from its other properties. */
-  private static <B extends Message.Builder> B readOneofCase(
-      B message, String oneofName, JsonNode object) throws IOException {
+  /** Writes the field that {@code object} names in {@code oneofName} from its other properties. */
+  private static void copyOneofCase(
+      Descriptor type, String oneofName, JsonNode object, ProtoOutput output) throws IOException {
     String name = object.path(oneofName).asText();
-    FieldDescriptor field = findField(message, name);
+    FieldDescriptor field = getFieldsByName(type).get(name);
     if (field == null || field.getRealContainingOneof() == null) {
       throw new IOException("the " + oneofName + " \"" + name + "\" is not supported");
     }
-    message.setField(field, readValue(message, field, openParser(object)));
-    return message;
+    copyValue(field, openParser(object), output);
   }
 
   private static JsonParser openParser(JsonNode node) throws IOException {
@@ -134,116 +146,116 @@ final class JsonResponseReader {
     return json;
   }
 
-  private static Message readMessage(Message.Builder message, JsonParser json) throws IOException {
-    if (message instanceof WriteEntry.Builder) {
-      return readWriteEntry(MAPPER.readTree(json));
+  private static void copyMessage(FieldDescriptor field, JsonParser json, ProtoOutput output)
+      throws IOException {
+    Descriptor type = field.getMessageType();
+    int startOffset = output.startMessage(field.getNumber());
+    if (type.equals(SeatList.getDescriptor())) {
+      copyElements(type.findFieldByNumber(SeatList.NUMBERS_FIELD_NUMBER), json, output);
+    } else if (type.equals(WriteEntry.getDescriptor())) {
+      output.writeFields(readWriteEntry(MAPPER.readTree(json)));
+    } else if (type.equals(Request.getDescriptor())) {
+      copyOneofCase(type, "operation", MAPPER.readTree(json), output);
+    } else if (type.equals(Response.getDescriptor())) {
+      copyWriteResult(MAPPER.readTree(json), output);
+    } else {
+      copyFields(type, json, output);
     }
-    if (message instanceof Request.Builder) {
-      return readRequest(MAPPER.readTree(json));
-    }
-    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      readField(message, name, json);
-    }
-    return message.build();
+    output.endMessage(startOffset);
   }
 
-  /** Reads the value that follows the field name {@code name}. */
-  private static void readField(Message.Builder message, String name, JsonParser json)
+  private static void copyFields(Descriptor type, JsonParser json, ProtoOutput output)
       throws IOException {
-    JsonToken token = json.nextToken();
-    if (token == JsonToken.VALUE_NUMBER_INT
-        && message instanceof SectionSummary.Builder section
-        && setSectionNumber(section, name, json)) {
-      return;
+    Map<String, FieldDescriptor> fields = getFieldsByName(type);
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      copyField(fields.get(name), json, output);
     }
-    FieldDescriptor field = findField(message, name);
+  }
+
+  /** Copies the value that follows a field's name, or skips it if {@code field} is null. */
+  private static void copyField(
+      @Nullable FieldDescriptor field, JsonParser json, ProtoOutput output) throws IOException {
+    JsonToken token = json.nextToken();
     if (field == null || token == JsonToken.VALUE_NULL) {
       json.skipChildren();
+    } else if (!field.isRepeated()) {
+      copyValue(field, json, output);
     } else if (field.isMapField()) {
-      requireType(token == JsonToken.START_OBJECT, field, json);
-      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-        Message.Builder entry = message.newBuilderForField(field);
-        entry.setField(field.getMessageType().findFieldByName("key"), key);
-        readField(entry, "value", json);
-        message.addRepeatedField(field, entry.build());
-      }
-    } else if (field.isRepeated()) {
-      readElements(message, field, json);
-    } else if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-        && field.getMessageType().equals(SeatList.getDescriptor())) {
-      SeatList.Builder seats = SeatList.newBuilder();
-      readElements(
-          seats, field.getMessageType().findFieldByNumber(SeatList.NUMBERS_FIELD_NUMBER), json);
-      message.setField(field, seats.build());
+      copyEntries(field, json, output);
     } else {
-      message.setField(field, readValue(message, field, json));
+      copyElements(field, json, output);
     }
   }
 
-  private static void readElements(Message.Builder message, FieldDescriptor field, JsonParser json)
+  private static void copyEntries(FieldDescriptor field, JsonParser json, ProtoOutput output)
+      throws IOException {
+    requireType(json.currentToken() == JsonToken.START_OBJECT, field, json);
+    Map<String, FieldDescriptor> entryFields = getFieldsByName(field.getMessageType());
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      int startOffset = output.startMessage(field.getNumber());
+      output.writeText(Objects.requireNonNull(entryFields.get("key")).getNumber(), key);
+      copyField(entryFields.get("value"), json, output);
+      output.endMessage(startOffset);
+    }
+  }
+
+  private static void copyElements(FieldDescriptor field, JsonParser json, ProtoOutput output)
       throws IOException {
     requireType(json.currentToken() == JsonToken.START_ARRAY, field, json);
     while (json.nextToken() != JsonToken.END_ARRAY) {
-      message.addRepeatedField(
-          field,
-          message instanceof TransactionResult.Builder
-              ? readWriteResult(MAPPER.readTree(json))
-              : readValue(message, field, json));
+      copyValue(field, json, output);
     }
   }
 
-  /**
-   * Sets a field without reflection, because an event has up to 4,096 sections. Returns false for a
-   * field that it does not know.
-   */
-  private static boolean setSectionNumber(
-      SectionSummary.Builder section, String name, JsonParser json) throws IOException {
-    switch (name) {
-      case "first_seat" -> section.setFirstSeat(json.getIntValue());
-      case "seats" -> section.setSeats(json.getIntValue());
-      case "row_length" -> section.setRowLength(json.getIntValue());
-      case "free" -> section.setFree(json.getIntValue());
-      case "held" -> section.setHeld(json.getIntValue());
-      case "blocked" -> section.setBlocked(json.getIntValue());
-      case "sold" -> section.setSold(json.getIntValue());
-      default -> {
-        return false;
-      }
-    }
-    return true;
+  private static Map<String, FieldDescriptor> getFieldsByName(Descriptor type) {
+    return FIELDS_BY_NAME.computeIfAbsent(
+        type, key -> Maps.uniqueIndex(key.getFields(), FieldDescriptor::getName));
   }
 
-  private static @Nullable FieldDescriptor findField(Message.Builder message, String name) {
-    return FIELDS_BY_NAME
-        .computeIfAbsent(
-            message.getDescriptorForType(),
-            type -> Maps.uniqueIndex(type.getFields(), FieldDescriptor::getName))
-        .get(name);
-  }
-
-  private static Object readValue(Message.Builder parent, FieldDescriptor field, JsonParser json)
+  private static void copyValue(FieldDescriptor field, JsonParser json, ProtoOutput output)
       throws IOException {
     JsonToken token = json.currentToken();
+    FieldDescriptor.Type type = field.getType();
     boolean hasExpectedType =
-        switch (field.getJavaType()) {
+        switch (type.getJavaType()) {
           case INT, LONG -> token == JsonToken.VALUE_NUMBER_INT;
           case FLOAT, DOUBLE -> token.isNumeric();
           case BOOLEAN -> token.isBoolean();
           case STRING, BYTE_STRING, ENUM -> token == JsonToken.VALUE_STRING;
-          case MESSAGE -> token == JsonToken.START_OBJECT;
+          case MESSAGE ->
+              token
+                  == (field.getMessageType().equals(SeatList.getDescriptor())
+                      ? JsonToken.START_ARRAY
+                      : JsonToken.START_OBJECT);
         };
     requireType(hasExpectedType, field, json);
-    return switch (field.getJavaType()) {
-      case INT -> json.getIntValue();
-      case LONG -> json.getLongValue();
-      case FLOAT -> json.getFloatValue();
-      case DOUBLE -> json.getDoubleValue();
-      case BOOLEAN -> json.getBooleanValue();
-      case STRING -> json.getText();
-      case BYTE_STRING -> ByteString.copyFrom(json.getBinaryValue());
-      case ENUM -> findEnumValue(field, json.getText());
-      case MESSAGE -> readMessage(parent.newBuilderForField(field), json);
-    };
+    switch (type) {
+      case INT32 -> writeNumber(field, json.getIntValue(), output);
+      case INT64 -> writeNumber(field, json.getLongValue(), output);
+      case BOOL -> writeNumber(field, json.getBooleanValue() ? 1 : 0, output);
+      case ENUM -> writeNumber(field, findEnumValue(field, json.getText()).getNumber(), output);
+      case DOUBLE -> output.writePresentDouble(field.getNumber(), json.getDoubleValue());
+      case STRING -> writeBytes(field, json.getText().getBytes(StandardCharsets.UTF_8), output);
+      case BYTES -> writeBytes(field, json.getBinaryValue(), output);
+      case MESSAGE -> copyMessage(field, json, output);
+      default -> throw new IllegalStateException("no JSON form for " + field.getFullName());
+    }
+  }
+
+  private static void writeNumber(FieldDescriptor field, long value, ProtoOutput output) {
+    if (value != 0 || keepsDefaultValue(field)) {
+      output.writePresentNumber(field.getNumber(), value);
+    }
+  }
+
+  private static void writeBytes(FieldDescriptor field, byte[] value, ProtoOutput output) {
+    if (value.length > 0 || keepsDefaultValue(field)) {
+      output.writePresentBytes(field.getNumber(), value, 0, value.length);
+    }
+  }
+
+  private static boolean keepsDefaultValue(FieldDescriptor field) {
+    return field.isRepeated() || field.hasPresence();
   }
 
   private static void requireType(boolean hasExpectedType, FieldDescriptor field, JsonParser json)

@@ -1,8 +1,8 @@
 package io.sunlog.server.grpc;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
-import io.sunlog.server.translation.ProtoOutput;
 
 /** A {@link ResponseBatch} in its wire form. Each response is encoded while it is in the cache. */
 final class EncodedBatch {

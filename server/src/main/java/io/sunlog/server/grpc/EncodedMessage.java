@@ -2,7 +2,7 @@ package io.sunlog.server.grpc;
 
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
-import io.sunlog.server.translation.ProtoOutput;
+import io.sunlog.api.ProtoOutput;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,9 +1,9 @@
 package io.sunlog.server.grpc;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.service.CoalescedTask;
 import io.sunlog.server.service.ResponseSink;
-import io.sunlog.server.translation.ProtoOutput;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.sunlog.server.monitoring;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.loop.ProtocolClock;
-import io.sunlog.server.translation.ProtoOutput;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

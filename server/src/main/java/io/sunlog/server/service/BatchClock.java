@@ -1,6 +1,7 @@
 package io.sunlog.server.service;
 
 import io.sunlog.api.ClockFields;
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -11,7 +12,6 @@ import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.translation.AnswerEncoder;
 import io.sunlog.server.translation.ClockTokenCodec;
-import io.sunlog.server.translation.ProtoOutput;
 import org.jspecify.annotations.Nullable;
 
 /**

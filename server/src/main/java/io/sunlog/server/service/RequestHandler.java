@@ -1,5 +1,6 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request.OperationCase;
@@ -15,7 +16,6 @@ import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.AnswerEncoder;
-import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import java.util.EnumSet;

@@ -1,5 +1,6 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.BackupRequest;
 import io.sunlog.api.v1.RequestBatch;
 import io.sunlog.api.v1.Response;
@@ -21,7 +22,6 @@ import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.ChangeTranslator;
 import io.sunlog.server.translation.ClientIdCodec;
 import io.sunlog.server.translation.ExplanationTranslator;
-import io.sunlog.server.translation.ProtoOutput;
 import io.sunlog.server.translation.RequestTranslator;
 import java.time.Instant;
 import java.util.Map;

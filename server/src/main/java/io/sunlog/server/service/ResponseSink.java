@@ -1,7 +1,7 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
-import io.sunlog.server.translation.ProtoOutput;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 

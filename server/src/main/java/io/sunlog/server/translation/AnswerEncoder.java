@@ -1,6 +1,7 @@
 package io.sunlog.server.translation;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.tuning.ReadStrategy;

@@ -1,6 +1,7 @@
 package io.sunlog.server.translation;
 
 import com.google.protobuf.ByteString;
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ActivateEntry;
 import io.sunlog.api.v1.ClusterVersionEntry;

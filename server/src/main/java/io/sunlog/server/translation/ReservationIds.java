@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.ReservationId;
 

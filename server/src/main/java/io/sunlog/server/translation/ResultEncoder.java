@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.EventSummary;
 import io.sunlog.api.v1.HoldResult;
 import io.sunlog.api.v1.OrderResult;

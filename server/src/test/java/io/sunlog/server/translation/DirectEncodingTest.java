@@ -3,6 +3,7 @@ package io.sunlog.server.translation;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.AppliedEntry.Disposition;

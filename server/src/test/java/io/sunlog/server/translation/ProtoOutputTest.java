@@ -2,6 +2,7 @@ package io.sunlog.server.translation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.ResponseBatch;
 import io.sunlog.api.v1.SeatRange;

@@ -1,4 +1,4 @@
-package io.sunlog.server.translation;
+package io.sunlog.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -7,6 +7,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -34,26 +36,43 @@ public final class ProtoOutput {
 
   public void writeNumber(int field, long value) {
     if (value != 0) {
-      ensureCapacity(2 * MAX_VARINT_BYTES);
-      size = putVarint(putVarint(size, field << 3 | WireFormat.WIRETYPE_VARINT), value);
+      writePresentNumber(field, value);
     }
   }
 
-  void writeBytes(int field, byte[] value) {
+  /** Writes 0 too, as an optional field and an element of a repeated field need. */
+  public void writePresentNumber(int field, long value) {
+    ensureCapacity(2 * MAX_VARINT_BYTES);
+    size = putVarint(putVarint(size, field << 3 | WireFormat.WIRETYPE_VARINT), value);
+  }
+
+  /** Writes 0 too. */
+  public void writePresentDouble(int field, double value) {
+    ensureCapacity(MAX_VARINT_BYTES + Double.BYTES);
+    size = putVarint(size, field << 3 | WireFormat.WIRETYPE_FIXED64);
+    ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN).putDouble(size, value);
+    size += Double.BYTES;
+  }
+
+  /** Writes an empty value too. */
+  public void writePresentBytes(int field, byte[] source, int offset, int length) {
+    ensureCapacity(2 * MAX_VARINT_BYTES + length);
+    size = putVarint(putVarint(size, (field << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED), length);
+    System.arraycopy(source, offset, array, size, length);
+    size += length;
+  }
+
+  public void writeBytes(int field, byte[] value) {
     writeBytes(field, value, 0, value.length);
   }
 
-  void writeBytes(int field, byte[] source, int offset, int length) {
+  public void writeBytes(int field, byte[] source, int offset, int length) {
     if (length > 0) {
-      ensureCapacity(2 * MAX_VARINT_BYTES + length);
-      size =
-          putVarint(putVarint(size, (field << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED), length);
-      System.arraycopy(source, offset, array, size, length);
-      size += length;
+      writePresentBytes(field, source, offset, length);
     }
   }
 
-  void writePackedNumbers(int field, int[] values) {
+  public void writePackedNumbers(int field, int[] values) {
     int start = startMessage(field);
     ensureCapacity(values.length * MAX_VARINT_BYTES);
     for (int value : values) {
@@ -63,7 +82,7 @@ public final class ProtoOutput {
   }
 
   /** Writes the text of the ASCII {@code prefix} followed by the positive {@code id}. */
-  void writePrefixedId(int field, char prefix, long id) {
+  public void writePrefixedId(int field, char prefix, long id) {
     int start = startMessage(field);
     int length = 1;
     for (long rest = id; rest > 0; rest /= 10) {
@@ -122,7 +141,7 @@ public final class ProtoOutput {
   }
 
   /** Returns the message without a copy, so nothing may be written afterwards. */
-  ByteString finishMessage() {
+  public ByteString finishMessage() {
     return UnsafeByteOperations.unsafeWrap(array, 0, size);
   }
 
