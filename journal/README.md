@@ -39,6 +39,7 @@ An entry describes the code of its own time, and a later one can replace its des
 - [The main job on separate machines](separate-machines.md)
 - [The other interfaces after the batched data path](interface-costs.md)
 - [The transport's bytes and CPU time](transport-cost.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Why the main job's CPU time rose by a quarter](cpu-after-grants.md)
 
 ## Replication and execution
@@ -56,6 +57,7 @@ An entry describes the code of its own time, and a later one can replace its des
 - [The core has nine layers](core-layers.md)
 - [The execution thread](execution-thread.md)
 - [The message codec is derived from the records](derived-codec.md)
+- [Who may change the core's state](core-state-owners.md)
 
 Bugs:
 
@@ -439,11 +441,13 @@ Bugs:
 ## Deployment, upgrades, security and monitoring
 
 - [Descriptors and host names](descriptors-and-host-names.md)
+- [Halving the reference, the operations pages and the guides](short-manual-reference-and-operations.md)
 - [Monitoring without a cost on the request path](monitoring.md)
 - [One coordinated restart instead of a rolling upgrade](coordinated-restart.md)
 - [Packaging and the examples](packaging.md)
-- [The cluster version](cluster-version.md)
+- [Shortening the protocol, concept and internals pages](short-manual-concepts-and-internals.md)
 - [TLS, tokens and their cost](security.md)
+- [The cluster version](cluster-version.md)
 - [What an operator sees in an incident](incident-reports.md)
 
 Bugs:
@@ -512,6 +516,8 @@ Bugs:
 - [Independent test: outages, grants and the controller](independent-test-outages-and-controller.md)
 - [Independent test: upgrades, the archive, the feed's files and transfers](independent-test-data.md)
 - [Review of background execution, resending and the handoff's last commits](review-of-background-execution.md)
+- [Review of the new code against its specifications and libraries](review-against-specifications.md)
+- [Review of the replaced tests of settings, changes and protocol 2](review-of-replaced-settings-tests.md)
 - [Review of the rows that were called impossible](review-of-impossible-rows.md)
 - [Review of the tests that changed after cffc894](review-of-changed-tests.md)
 - [Review of the tests that the fixes changed](review-of-tests-changed-by-the-fixes.md)
