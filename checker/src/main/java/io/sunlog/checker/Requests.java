@@ -175,7 +175,7 @@ final class Requests {
             .getCreateHoldBuilder()
             .clearSeats()
             .addAllSeats(sortSeats(hold.getSeatsList()))
-            .setChannel(normalizeChannel(hold.getChannel()))
+            .setChannel(normalizeChannel(hold.getChannel(), hold.getAccessCode()))
             .setAdjacent(hold.getSeatsCount() > 0 || !hold.hasAdjacent() || hold.getAdjacent())
             .setTtlS(getTtlSeconds(write));
       }
@@ -185,7 +185,7 @@ final class Requests {
             .getCreateOrderBuilder()
             .clearSeats()
             .addAllSeats(sortSeats(order.getSeatsList()))
-            .setChannel(normalizeChannel(order.getChannel()))
+            .setChannel(normalizeChannel(order.getChannel(), order.getAccessCode()))
             .setAdjacent(order.getSeatsCount() > 0 || !order.hasAdjacent() || order.getAdjacent());
       }
       case PURCHASE_HOLD ->
@@ -212,7 +212,7 @@ final class Requests {
             .getExchangeSeatsBuilder()
             .clearSeats()
             .addAllSeats(sortSeats(exchange.getSeatsList()))
-            .setChannel(normalizeChannel(exchange.getChannel()))
+            .setChannel(normalizeChannel(exchange.getChannel(), exchange.getAccessCode()))
             .setReturnedSeats(sortSeatList(exchange.getReturnedSeats()))
             .setAdjacent(
                 exchange.getSeatsCount() > 0 || !exchange.hasAdjacent() || exchange.getAdjacent())
@@ -296,8 +296,8 @@ final class Requests {
     return sorted;
   }
 
-  private static String normalizeChannel(String channel) {
-    return channel.equals(ChannelModel.PUBLIC) ? "" : channel;
+  private static String normalizeChannel(String channel, String accessCode) {
+    return channel.equals(ChannelModel.PUBLIC) && accessCode.isEmpty() ? "" : channel;
   }
 
   private static String normalizeId(String prefix, String id) {

@@ -12,7 +12,8 @@ public record SeatAccess(String channel, String code) {
   public static final SeatAccess PUBLIC = new SeatAccess("", "");
 
   public SeatAccess {
-    if (channel.equals(PUBLIC_CHANNEL)) {
+    // Beside a code, the name is not the default: it demands that the code be for that channel.
+    if (channel.equals(PUBLIC_CHANNEL) && code.isEmpty()) {
       channel = "";
     }
     if (!channel.isEmpty()) {

@@ -65,6 +65,21 @@ class TicketRaceTest extends Scenario {
   }
 
   @Test
+  void aCodeDoesNotSellItsSeatsToARequestForThePublicChannel() {
+    executeWrite("set_channel name: 'fans' count: 30");
+    executeWrite("set_access_codes codes: 'early' channel: 'fans' max_uses: 30");
+    String request = "create_order buyer: 'fan%d' count: 1 access_code: 'early' channel: '%s'";
+
+    List<Response> sales =
+        runRaces(
+            number -> request.formatted(number, "fans"),
+            number -> request.formatted(number, "public"));
+
+    assertEachRace(sales, "", "wrong_channel");
+    healAndCheckHistory();
+  }
+
+  @Test
   void aSingleUseCodeSellsOneSeat() {
     executeWrite("close_event");
     executeWrite("set_channel name: 'fans' count: 30 presale: true");
