@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's recent results. They are encoded in one array, as in a snapshot, so that a write
  * leaves no object for the collector to trace. A session that a snapshot has captured is never
- * modified.
+ * modified. Most sessions exist only as the bytes of a {@link SessionPage}.
  */
 final class Session {
   /** The memory of a result besides its bytes. It is part of the replicated eviction rule. */
@@ -31,17 +31,25 @@ final class Session {
   static final int LENGTH = 24;
   private static final int HEADER_BYTES = 28;
 
+  // The offsets in an encoded session without skipped sequences.
+  private static final int ISSUE_INDEX = 0;
+  private static final int RANDOM_BITS = 8;
+  private static final int LAST_USED_INDEX = 16;
+  private static final int FIRST_KEPT_SEQUENCE = 24;
+  private static final int RESULT_COUNT = 32;
+  private static final int RECORDS = 36;
+
   /** Two or three usual records. */
   private static final int SPARE_BYTES = 96;
 
   /** What executing one command at {@code index} returned. */
   record Result(long sequence, long commandHash, long index, byte[] bytes) {}
 
-  private final long issueIndex;
-  private final long randomBits;
+  private long issueIndex;
+  private long randomBits;
 
-  /** The number of the table's captures before this object was created. */
-  private final long captureCount;
+  /** The number of the table's captures before a page referenced this object; -1 if restored. */
+  private long captureCount = -1;
 
   /** The index of the client's last entry, which orders evictions. */
   private long lastUsedIndex;
@@ -65,19 +73,18 @@ final class Session {
   /** Where the last search ended, or 0. Resent and reordered writes come in ascending runs. */
   private int searchOffset;
 
-  Session(ClientId clientId, long captureCount) {
-    this(clientId.issueIndex(), clientId.randomBits(), captureCount, new byte[SPARE_BYTES]);
+  Session(ClientId clientId) {
+    this(clientId.issueIndex(), clientId.randomBits(), new byte[SPARE_BYTES]);
   }
 
-  private Session(long issueIndex, long randomBits, long captureCount, byte[] records) {
+  private Session(long issueIndex, long randomBits, byte[] records) {
     this.issueIndex = issueIndex;
     this.randomBits = randomBits;
-    this.captureCount = captureCount;
     this.records = records;
   }
 
-  Session copySession(long newCaptureCount) {
-    Session copy = new Session(issueIndex, randomBits, newCaptureCount, copyRecords(0));
+  Session copySession() {
+    Session copy = new Session(issueIndex, randomBits, copyRecords(0));
     copy.lastUsedIndex = lastUsedIndex;
     copy.firstKeptSequence = firstKeptSequence;
     copy.skipped = skipped;
@@ -93,6 +100,10 @@ final class Session {
 
   long getCaptureCount() {
     return captureCount;
+  }
+
+  void setCaptureCount(long count) {
+    captureCount = count;
   }
 
   long getLastUsedIndex() {
@@ -182,9 +193,49 @@ final class Session {
     output.write(records, startOffset, getUsedBytes());
   }
 
+  /**
+   * Puts the bytes of {@link #writeTo} at {@code offset}, and returns their length. It returns 0 if
+   * that exceeds {@code maxLength}, or if there are skipped sequences.
+   */
+  int tryEncodeTo(byte[] target, int offset, int maxLength) {
+    if (getUsedBytes() > maxLength - RECORDS || !skipped.isEmpty()) {
+      return 0;
+    }
+    LONGS.set(target, offset + ISSUE_INDEX, issueIndex);
+    LONGS.set(target, offset + RANDOM_BITS, randomBits);
+    LONGS.set(target, offset + LAST_USED_INDEX, lastUsedIndex);
+    LONGS.set(target, offset + FIRST_KEPT_SEQUENCE, firstKeptSequence);
+    INTS.set(target, offset + RESULT_COUNT, resultCount);
+    System.arraycopy(records, startOffset, target, offset + RECORDS, getUsedBytes());
+    return RECORDS + getUsedBytes();
+  }
+
+  /** Becomes the session that {@link #tryEncodeTo} has encoded. */
+  void decodeFrom(byte[] source, int offset, int length) {
+    issueIndex = (long) LONGS.get(source, offset + ISSUE_INDEX);
+    randomBits = (long) LONGS.get(source, offset + RANDOM_BITS);
+    lastUsedIndex = (long) LONGS.get(source, offset + LAST_USED_INDEX);
+    firstKeptSequence = (long) LONGS.get(source, offset + FIRST_KEPT_SEQUENCE);
+    resultCount = (int) INTS.get(source, offset + RESULT_COUNT);
+    if (!skipped.isEmpty()) {
+      skipped = SequenceSet.EMPTY;
+    }
+    startOffset = 0;
+    searchOffset = 0;
+    endOffset = length - RECORDS;
+    if (endOffset > records.length) {
+      records = new byte[endOffset];
+    }
+    System.arraycopy(source, offset + RECORDS, records, 0, endOffset);
+    lastSequence = 0;
+    for (int record = 0; record < endOffset; record = getNextOffset(record)) {
+      lastSequence = getLong(record + SEQUENCE);
+    }
+  }
+
   /** Reads a session, which counts as captured. */
   static Session readFrom(DataInputStream input) throws IOException {
-    Session session = new Session(new ClientId(input.readLong(), input.readLong()), -1);
+    Session session = new Session(new ClientId(input.readLong(), input.readLong()));
     session.lastUsedIndex = input.readLong();
     session.firstKeptSequence = input.readLong();
     int count = input.readInt();

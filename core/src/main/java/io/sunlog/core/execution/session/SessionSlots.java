@@ -1,5 +1,6 @@
 package io.sunlog.core.execution.session;
 
+import io.sunlog.core.model.log.ClientId;
 import io.sunlog.statemachine.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -10,13 +11,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The sessions by slot, in copy-on-write pages. Each page is a snapshot part. */
+/**
+ * The sessions by slot, in copy-on-write pages. A returned session may be a shared buffer, so it is
+ * valid only until another one is requested.
+ */
 final class SessionSlots {
-  static final int PAGE_SLOTS = 64;
+  static final int PAGE_SLOTS = SessionPage.SLOT_COUNT;
 
   /** The part of a restored page that has not changed. */
   private static final class EncodedPage implements Snapshot {
@@ -33,58 +35,71 @@ final class SessionSlots {
   }
 
   /** A restored page is null until its first use. */
-  private final List<@Nullable Session @Nullable []> pages = new ArrayList<>();
+  private final List<@Nullable SessionPage> pages = new ArrayList<>();
 
   private final List<Snapshot> parts = new ArrayList<>();
   private final BitSet uncapturedPages = new BitSet();
+
+  /** Holds a decoded cell. No page references it. */
+  private Session buffer = createBuffer();
+
   private int slotCount;
   private long captureCount;
-
-  long getCaptureCount() {
-    return captureCount;
-  }
 
   int getSlotCount() {
     return slotCount;
   }
 
+  /** The caller must not modify the result. */
   @Nullable Session findSession(int slot) {
-    return getPage(slot / PAGE_SLOTS)[slot % PAGE_SLOTS];
+    return getPage(slot / PAGE_SLOTS).readSession(slot % PAGE_SLOTS, buffer);
   }
 
-  /** Returns the session in {@code slot}, after replacing it by a copy if it has been captured. */
-  Session getWritableSession(int slot) {
+  long prefetchSession(int slot) {
+    return getPage(slot / PAGE_SLOTS).prefetchSession(slot % PAGE_SLOTS);
+  }
+
+  /**
+   * Returns the session in {@code slot}, which the caller modifies and passes to {@link
+   * #storeSession}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  Session editSession(int slot) {
     Session session = Objects.requireNonNull(findSession(slot));
-    if (session.getCaptureCount() != captureCount) {
-      session = session.copySession(captureCount);
-      setSession(slot, session);
+    if (session != buffer && session.getCaptureCount() != captureCount) {
+      buffer = session.copySession();
+      return buffer;
     }
     return session;
   }
 
-  Stream<Session> streamSessions() {
-    return IntStream.range(0, slotCount)
-        .<@Nullable Session>mapToObj(this::findSession)
-        .filter(Objects::nonNull);
+  /**
+   * Ends an {@link #editSession}. An object that shrinks returns to its cell only after the next
+   * capture, so that a session near the cell's size does not allocate at each write.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void storeSession(int slot, Session session) {
+    if (session == buffer && getWritablePage(slot).writeSession(slot % PAGE_SLOTS, session)) {
+      session.setCaptureCount(captureCount);
+      buffer = createBuffer();
+    }
   }
 
-  /** Fills or frees {@code slot}, which exists or is the next one. */
-  void setSession(int slot, @Nullable Session session) {
-    int pageIndex = slot / PAGE_SLOTS;
-    if (pageIndex == pages.size()) {
-      pages.add(new Session[PAGE_SLOTS]);
-      parts.add(createPart(pageIndex));
+  /** Puts a session without results into {@code slot}, which is free or the next one. */
+  void addSession(int slot, ClientId clientId) {
+    if (slot / PAGE_SLOTS == pages.size()) {
+      SessionPage page = new SessionPage();
+      uncapturedPages.set(pages.size());
+      pages.add(page);
+      parts.add(page);
     }
-    if (!uncapturedPages.get(pageIndex)) {
-      uncapturedPages.set(pageIndex);
-      pages.set(pageIndex, getPage(pageIndex).clone());
-      parts.set(pageIndex, createPart(pageIndex));
-    }
-    if (slot == slotCount) {
-      slotCount++;
-      parts.set(pageIndex, createPart(pageIndex));
-    }
-    getPage(pageIndex)[slot % PAGE_SLOTS] = session;
+    slotCount = Math.max(slotCount, slot + 1);
+    buffer = new Session(clientId);
+    storeSession(slot, buffer);
+  }
+
+  void removeSession(int slot) {
+    var _ = getWritablePage(slot).writeSession(slot % PAGE_SLOTS, null);
   }
 
   /**
@@ -103,37 +118,39 @@ final class SessionSlots {
     return new ArrayList<>(parts);
   }
 
-  private @Nullable Session[] getPage(int pageIndex) {
-    @Nullable Session[] page = pages.get(pageIndex);
+  private static Session createBuffer() {
+    return new Session(new ClientId(0, 0));
+  }
+
+  private SessionPage getWritablePage(int slot) {
+    int pageIndex = slot / PAGE_SLOTS;
+    SessionPage page = getPage(pageIndex);
+    if (!uncapturedPages.get(pageIndex)) {
+      uncapturedPages.set(pageIndex);
+      page = new SessionPage(page);
+      pages.set(pageIndex, page);
+      parts.set(pageIndex, page);
+    }
+    return page;
+  }
+
+  private SessionPage getPage(int pageIndex) {
+    SessionPage page = pages.get(pageIndex);
     return page == null ? decodePage(pageIndex) : page;
   }
 
-  private @Nullable Session[] decodePage(int pageIndex) {
-    @Nullable Session[] page = new Session[PAGE_SLOTS];
+  private SessionPage decodePage(int pageIndex) {
+    SessionPage page = new SessionPage();
     var input =
         new DataInputStream(new ByteArrayInputStream(((EncodedPage) parts.get(pageIndex)).bytes));
     try {
       for (int offset = 0; input.available() > 0; offset++) {
-        page[offset] = input.readBoolean() ? Session.readFrom(input) : null;
+        var _ = page.writeSession(offset, input.readBoolean() ? Session.readFrom(input) : null);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     pages.set(pageIndex, page);
     return page;
-  }
-
-  private Snapshot createPart(int pageIndex) {
-    @Nullable Session[] page = getPage(pageIndex);
-    int pageSlotCount = Math.min(PAGE_SLOTS, slotCount - pageIndex * PAGE_SLOTS);
-    return output -> {
-      for (int offset = 0; offset < pageSlotCount; offset++) {
-        Session session = page[offset];
-        output.writeBoolean(session != null);
-        if (session != null) {
-          session.writeTo(output);
-        }
-      }
-    };
   }
 }

@@ -122,8 +122,7 @@ public final class SessionTable {
       sum += slotsById.prefetchRecords(candidates[i]);
     }
     for (int i = 0; i < candidateCount; i++) {
-      Session session = slots.findSession(candidates[i]);
-      sum += session == null ? 0 : session.prefetchResults();
+      sum += slots.prefetchSession(candidates[i]);
     }
     prefetchedSum = sum;
   }
@@ -139,9 +138,10 @@ public final class SessionTable {
           || (issueIndex > index && issueIndex >= IndexRanges.MIN_START_INDEX)) {
         return new Execution(AppliedEntry.Disposition.SESSION_EXPIRED, index, NO_RESULT);
       }
-      slot = addSession(new Session(command.clientId(), slots.getCaptureCount()));
+      slot = slotsById.addId(command.clientId());
+      slots.addSession(slot, command.clientId());
     }
-    Session session = slots.getWritableSession(slot);
+    Session session = slots.editSession(slot);
     session.setLastUsedIndex(index);
     long commandHash = hashCommand(command.command());
     Execution execution = findEarlierExecution(session, index, command.sequence(), commandHash);
@@ -157,6 +157,7 @@ public final class SessionTable {
       resultBytes += session.getResultBytes();
       execution = new Execution(AppliedEntry.Disposition.EXECUTED, index, result.bytes());
     }
+    slots.storeSession(slot, session);
     // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
     // time, spares the pause of trimming every session at the limit.
     if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR) {
@@ -182,7 +183,9 @@ public final class SessionTable {
   public void sealThrough(long issueIndex) {
     for (int slot = 0; slot < slots.getSlotCount(); slot++) {
       if (slots.findSession(slot) != null) {
-        slots.getWritableSession(slot).sealSession();
+        Session session = slots.editSession(slot);
+        session.sealSession();
+        slots.storeSession(slot, session);
       }
     }
     highestEvictedIssueIndex = Math.max(highestEvictedIssueIndex, issueIndex);
@@ -275,18 +278,11 @@ public final class SessionTable {
     return Math.max(limits.sessionWindow(), limitBytes / LIMIT_BYTES_PER_ENTRY);
   }
 
-  private int addSession(Session session) {
-    int slot = slotsById.addId(session.getClientId());
-    slots.setSession(slot, session);
-    resultBytes += session.getResultBytes();
-    return slot;
-  }
-
   private void evictLeastRecentlyUsed(long keptCount) {
     while (slotsById.getSize() > keptCount) {
       int slot = slotsById.removeOldest();
       Session evicted = Objects.requireNonNull(slots.findSession(slot));
-      slots.setSession(slot, null);
+      slots.removeSession(slot);
       resultBytes -= evicted.getResultBytes();
       highestEvictedIssueIndex =
           Math.max(highestEvictedIssueIndex, evicted.getClientId().issueIndex());
@@ -299,20 +295,28 @@ public final class SessionTable {
    */
   private void dropOldestResults(long index) {
     long oldestIndex =
-        slots.streamSessions().mapToLong(Session::getFirstResultIndex).min().orElseThrow();
+        IntStream.range(0, slots.getSlotCount())
+            .mapToLong(this::getFirstResultIndex)
+            .min()
+            .orElseThrow();
     long throughIndex = oldestIndex + (index - oldestIndex) / 8;
     for (int slot = 0; slot < slots.getSlotCount(); slot++) {
       dropResultsThrough(slot, throughIndex);
     }
   }
 
-  private void dropResultsThrough(int slot, long index) {
+  private long getFirstResultIndex(int slot) {
     Session session = slots.findSession(slot);
-    if (session != null && session.getFirstResultIndex() <= index) {
-      Session trimmed = slots.getWritableSession(slot);
+    return session == null ? Long.MAX_VALUE : session.getFirstResultIndex();
+  }
+
+  private void dropResultsThrough(int slot, long index) {
+    if (getFirstResultIndex(slot) <= index) {
+      Session trimmed = slots.editSession(slot);
       resultBytes -= trimmed.getResultBytes();
       trimmed.dropResultsThrough(index, keepsSkippedSequences);
       resultBytes += trimmed.getResultBytes();
+      slots.storeSession(slot, trimmed);
     }
   }
 
