@@ -42,7 +42,7 @@ final class ServeCommand implements Callable<Integer> {
     try (SunlogServer server =
         SunlogServer.start(ServerConfiguration.load(configurationFile, insecure))) {
       serverStarted.complete(null);
-      BackgroundPriority.lowerOnSmallMachine();
+      BackgroundPriority.startOnSmallMachine();
       try (ShutdownHook _ = new ShutdownHook(() -> stopServer(server))) {
         server.awaitTermination();
       }

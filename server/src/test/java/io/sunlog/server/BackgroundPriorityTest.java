@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -17,15 +17,17 @@ class BackgroundPriorityTest {
   private static final int MAX_NICE_VALUE = 19;
 
   @Test
-  void lowersOnlyTheNamedThreads() throws Exception {
+  void lowersOnlyTheNamedThreadsAndOnlyOnce() throws Exception {
     try (ExecutorService background =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name("lowered-thread").factory())) {
       int initialValue = background.submit(BackgroundPriorityTest::readNiceValue).get();
 
-      BackgroundPriority.lowerPriorities(List.of("lowered"));
+      BackgroundPriority priority = new BackgroundPriority(Map.of("lowered", 3));
+      priority.lowerPriorities();
+      priority.lowerPriorities();
 
       assertThat(background.submit(BackgroundPriorityTest::readNiceValue).get())
-          .isEqualTo(Math.min(initialValue + BackgroundPriority.NICE_INCREMENT, MAX_NICE_VALUE));
+          .isEqualTo(Math.min(initialValue + 3, MAX_NICE_VALUE));
       assertThat(readNiceValue()).isEqualTo(initialValue);
     }
   }

@@ -77,7 +77,7 @@ public final class DiskWorkers {
     }
     commitThread = addThread("commit", this::writeCommitPosition);
     addThread("maintenance", this::runMaintenance);
-    addThread("compression", this::compressFeed);
+    addThread("zstd", this::compressFeed);
   }
 
   public void start() {
