@@ -12,6 +12,7 @@ import io.sunlog.core.state.context.ReplicaContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,12 +40,22 @@ public final class ProposalQueue {
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceReorder;
   private final ArrayDeque<QueuedProposal> proposals = new ArrayDeque<>();
+  private final Map<Identity, Integer> copyCounts = new HashMap<>();
   private long sizeBytes;
   private long commandCount;
   private @Nullable QueuedProposal lastRemoved;
 
   private record Identity(
-      BatchOrigin origin, long firstScope, int commandCount, @Nullable IntentId intent) {}
+      BatchOrigin origin, long firstScope, int commandCount, @Nullable IntentId intent) {
+    /** Returns null for a batch without a gateway, which is never a copy of another. */
+    static @Nullable Identity identifyProposal(Proposal proposal) {
+      CommandBatch batch = proposal.batch();
+      return batch.getOrigin().hasGateway()
+          ? new Identity(
+              batch.getOrigin(), batch.getScope(0), batch.getCommandCount(), proposal.intent())
+          : null;
+    }
+  }
 
   ProposalQueue(ReplicaContext context) {
     this.context = context;
@@ -63,9 +74,13 @@ public final class ProposalQueue {
 
   /**
    * Queues {@code proposal}, for which a full queue drops the oldest proposals of the flows with
-   * the largest backlog: their requests are the likeliest to time out before a commit.
+   * the largest backlog: their requests are the likeliest to time out before a commit. It ignores a
+   * resent copy of a queued proposal, as a backlog's copies would cause one eviction after another.
    */
   public void addProposalEvictingOldest(Proposal proposal) {
+    if (copyCounts.containsKey(Identity.identifyProposal(proposal))) {
+      return;
+    }
     long maxBytes = context.getLimits().maxBacklogBytes();
     if (sizeBytes >= maxBytes) {
       List<QueuedProposal> live = takeLiveProposals();
@@ -115,13 +130,18 @@ public final class ProposalQueue {
   }
 
   /** {@code sign} is 1 for an added proposal, and -1 for a removed one. */
-  private void updateTotals(Proposal proposal, long sign) {
-    sizeBytes += sign * Proposal.getSizeBytes(proposal.batch());
-    commandCount += sign * proposal.batch().getCommandCount();
+  private void updateTotals(Proposal proposal, int sign) {
+    sizeBytes += (long) sign * Proposal.getSizeBytes(proposal.batch());
+    commandCount += (long) sign * proposal.batch().getCommandCount();
+    Identity identity = Identity.identifyProposal(proposal);
+    if (identity != null) {
+      copyCounts.merge(identity, sign, (count, added) -> count + added == 0 ? null : count + added);
+    }
   }
 
   private void removeAll() {
     proposals.clear();
+    copyCounts.clear();
     sizeBytes = 0;
     commandCount = 0;
   }
@@ -176,15 +196,9 @@ public final class ProposalQueue {
     Set<Identity> identities = new HashSet<>();
     List<QueuedProposal> live = new ArrayList<>();
     for (QueuedProposal queued : proposals) {
-      CommandBatch batch = queued.proposal().batch();
+      Identity identity = Identity.identifyProposal(queued.proposal());
       if (context.getNowNanos() - queued.admissionNanos() < Timeouts.REQUEST_TIMEOUT_NANOS
-          && (!batch.getOrigin().hasGateway()
-              || identities.add(
-                  new Identity(
-                      batch.getOrigin(),
-                      batch.getScope(0),
-                      batch.getCommandCount(),
-                      queued.proposal().intent())))) {
+          && (identity == null || identities.add(identity))) {
         live.add(queued);
       }
     }

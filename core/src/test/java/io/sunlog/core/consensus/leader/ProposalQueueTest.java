@@ -55,6 +55,26 @@ final class ProposalQueueTest {
     assertThat(drainQueue()).isNotEmpty().doesNotContain(sliced);
   }
 
+  @Test
+  void resentCopyIsQueuedOnlyAfterTheFirstHasLeft() {
+    queue.addProposalEvictingOldest(sliced);
+    queue.addProposalEvictingOldest(new Proposal(sliced.batch(), null, 1));
+    assertThat(drainQueue()).containsExactly(sliced);
+
+    queue.addProposalEvictingOldest(sliced);
+    assertThat(drainQueue()).containsExactly(sliced);
+  }
+
+  @Test
+  void equalBatchesWithoutAGatewayAreNoCopies() {
+    Proposal anonymous = new Proposal(sliced.batch().withOrigin(BatchOrigin.NONE), null, 0);
+
+    queue.addProposalEvictingOldest(anonymous);
+    queue.addProposalEvictingOldest(anonymous);
+
+    assertThat(drainQueue()).hasSize(2);
+  }
+
   /** Appends commands as {@link Leadership#appendAdmittedCommands} does. */
   private void appendSlice(int maxCount) {
     Proposal proposal = queue.removeFirst();
