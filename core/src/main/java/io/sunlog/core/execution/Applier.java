@@ -422,7 +422,7 @@ public final class Applier {
 
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
-    loads.prefetchEntries(queuedPosition.index());
+    loads.prefetchEntries(state.getIndex());
     if (!hasWork()) {
       return;
     }

@@ -141,20 +141,28 @@ public final class StateLoads {
     }
   }
 
-  /** Prefetches for the new entries after {@code queuedIndex}, committed or not. */
-  void prefetchEntries(long queuedIndex) {
+  /**
+   * Prefetches for the new entries after {@code appliedIndex}, committed or not. Those that exceed
+   * the capacity wait for a later call, as each load on demand takes several flushes.
+   */
+  void prefetchEntries(long appliedIndex) {
     LogView log = local.log();
-    long fromIndex = Math.max(prefetchedIndex, queuedIndex) + 1;
-    prefetchedIndex = Math.min(log.getLastIndex(), queuedIndex + MAX_PREFETCH_INDEX_COUNT);
-    if (pager == null || pager.isFullyResident() || fromIndex > prefetchedIndex) {
+    long fromIndex = Math.max(prefetchedIndex, appliedIndex) + 1;
+    prefetchedIndex = Math.min(log.getLastIndex(), appliedIndex + MAX_PREFETCH_INDEX_COUNT);
+    if (pager == null || pager.isFullyResident()) {
       return;
     }
-    for (LogEntry entry :
-        log.getEntries(log.findEntryStart(fromIndex), prefetchedIndex, Long.MAX_VALUE)) {
+    for (long index = fromIndex; index <= prefetchedIndex; ) {
+      LogEntry entry = log.getEntry(index);
       CommandBatch batch = entry.getBatch();
-      if (batch != null && entry.getFirstIndex() >= fromIndex) {
+      if (batch != null && entry.getFirstIndex() == index) {
+        if (prefetches.size() + batch.getScopeCount() > MAX_PREFETCH_COUNT) {
+          prefetchedIndex = index - 1;
+          return;
+        }
         prefetchCommands(batch);
       }
+      index = entry.getLastIndex() + 1;
     }
   }
 

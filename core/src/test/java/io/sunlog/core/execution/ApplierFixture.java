@@ -17,6 +17,7 @@ import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.context.ReplicaOptions;
 import io.sunlog.core.state.durable.ReplicatedLog;
 import io.sunlog.core.tuning.TuningPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -26,7 +27,8 @@ public record ApplierFixture(
     MutableState mutable,
     LocalState local,
     ReplicatedLog log,
-    Applier applier) {
+    Applier applier,
+    List<DiskRequest> diskRequests) {
   public static ApplierFixture createFixture(EchoStateMachine stateMachine) {
     return createFixture(stateMachine, BatchExecutor.NONE);
   }
@@ -42,9 +44,13 @@ public record ApplierFixture(
       EchoStateMachine stateMachine, BatchExecutor executor, Membership membership) {
     ReplicaOptions options =
         new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC_WITH_LEASES, Limits.DEFAULT);
+    List<DiskRequest> diskRequests = new ArrayList<>();
     ReplicaContext context =
         new ReplicaContext(
-            options, new SplittableRandom(1), new IgnoredEffects(), new ClockReading(0, 0));
+            options,
+            new SplittableRandom(1),
+            new RecordingEffects(diskRequests),
+            new ClockReading(0, 0));
     AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
     MutableState mutable = MutableState.recover(context, RecoveredState.EMPTY, state.getPrefix());
     LocalState local = mutable.createViews();
@@ -60,15 +66,18 @@ public record ApplierFixture(
             state,
             stateMachine,
             executor,
-            new Applier.Listener() {}));
+            new Applier.Listener() {}),
+        diskRequests);
   }
 
-  private static final class IgnoredEffects implements Effects {
+  private record RecordingEffects(List<DiskRequest> diskRequests) implements Effects {
     @Override
     public void sendMessage(int recipients, Message message) {}
 
     @Override
-    public void submitDiskRequest(DiskRequest request) {}
+    public void submitDiskRequest(DiskRequest request) {
+      diskRequests.add(request);
+    }
 
     @Override
     public void reportEvent(ProtocolEvent event, String detail) {}

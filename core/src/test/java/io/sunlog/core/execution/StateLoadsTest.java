@@ -1,0 +1,74 @@
+package io.sunlog.core.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.statemachine.Pager;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class StateLoadsTest {
+  private static final int UNIT_COUNT = 1000;
+  private static final int COMMANDS_PER_ENTRY = 100;
+
+  private final ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine());
+  private final StateLoads loads = fixture.applier().getLoads();
+
+  @Test
+  void replayPrefetchesMoreUnitsThanFitAtOnce() {
+    loads.setPager(createColdPager());
+    appendCommands();
+
+    List<String> loadedUnits = new ArrayList<>();
+    for (int flushCount = 0; flushCount < 5; flushCount++) {
+      fixture.applier().applyCommitted();
+      List<DiskRequest> requests = List.copyOf(fixture.diskRequests());
+      fixture.diskRequests().clear();
+      assertThat(requests).hasSizeLessThanOrEqualTo(256);
+      for (DiskRequest request : requests) {
+        var load = (DiskRequest.LoadUnits) request;
+        loadedUnits.addAll(load.units());
+        loads.completeLoad(new DiskEvent.UnitsLoaded(load, null));
+      }
+    }
+
+    assertThat(loadedUnits)
+        .containsExactlyElementsOf(
+            IntStream.rangeClosed(1, UNIT_COUNT).mapToObj(Integer::toString).toList());
+  }
+
+  /** Each command has its own scope, and is the name of its unit. */
+  private void appendCommands() {
+    CommandBatchBuilder builder = new CommandBatchBuilder();
+    for (int scope = 1; scope <= UNIT_COUNT; scope++) {
+      builder.addCommand(
+          new Payload.ScheduledCommand(Integer.toString(scope).getBytes(UTF_8)), scope);
+      if (scope % COMMANDS_PER_ENTRY == 0) {
+        fixture.log().appendBatch(1, builder.build(BatchOrigin.NONE), null);
+      }
+    }
+  }
+
+  private static Pager createColdPager() {
+    return (Pager)
+        Proxy.newProxyInstance(
+            Pager.class.getClassLoader(),
+            new Class<?>[] {Pager.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "isFullyResident", "isScopeResident" -> false;
+                  case "findCommandLoads" -> List.of(new String((byte[]) arguments[0], UTF_8));
+                  case "hashCode" -> 0;
+                  case "equals" -> true;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+  }
+}
