@@ -14,6 +14,12 @@ final class HeapLimit implements AutoCloseable {
   /** An operation allocates about 2 kB, and a collection with a backlog takes up to 6 s. */
   private static final double BYTES_PER_RATE = 12_000;
 
+  /**
+   * The collector may start a cycle only at 95% of its soft limit. The rest of the touched heap
+   * takes the allocations during that cycle. See journal/four-cores-at-the-limit.md.
+   */
+  private static final double SOFT_LIMIT_SHARE = 0.6;
+
   /** Leaves room for the array's header in a multiple of the collector's page size. */
   private static final int ARRAY_BYTES = (64 << 20) - 1024;
 
@@ -28,7 +34,8 @@ final class HeapLimit implements AutoCloseable {
     long initialBytes = Long.parseLong(getOption("InitialHeapSize"));
     long neededBytes =
         Math.min((long) (peakRate * BYTES_PER_RATE), Runtime.getRuntime().maxMemory() / 4 * 3);
-    options.setVMOption(SOFT_LIMIT_OPTION, Long.toString(Math.max(initialBytes, neededBytes)));
+    long touchedBytes = Math.max(initialBytes, neededBytes);
+    options.setVMOption(SOFT_LIMIT_OPTION, Long.toString((long) (touchedBytes * SOFT_LIMIT_SHARE)));
     if (neededBytes > initialBytes) {
       byte[][] arrays = new byte[(int) (neededBytes / ARRAY_BYTES)][];
       Arrays.parallelSetAll(arrays, _ -> new byte[ARRAY_BYTES]);
