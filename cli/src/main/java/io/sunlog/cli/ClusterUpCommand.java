@@ -122,7 +122,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     if (credentials.hasCredentials()) {
       text.append(
           "For the dashboard, let the browser trust %s, and paste the token in %s%n"
-              .formatted(credentials.getClientCaFile(), credentials.getTokenFile("read")));
+              .formatted(credentials.getBrowserCaFile(), credentials.getTokenFile("read")));
     }
     return text + "The cluster is ready. Stop it with: sunlog cluster down --dir " + directory;
   }

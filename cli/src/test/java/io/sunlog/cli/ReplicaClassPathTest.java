@@ -42,7 +42,9 @@ class ReplicaClassPathTest {
     Files.writeString(directory.resolve("one.yaml"), "regions: {a: 1}");
     startConcurrentTrainings();
 
-    runCommand("cluster", "up", "--dir", "cluster", "--topology", "one.yaml", "--secure");
+    String output =
+        runCommand("cluster", "up", "--dir", "cluster", "--topology", "one.yaml", "--secure");
+    assertThat(output).contains("let the browser trust cluster/credentials/client/browser-ca.crt");
     ClusterFile.Replica replica =
         ClusterFile.read(directory.resolve("cluster")).replicas().getFirst();
     String classPath = readClassPath(replica.pid());

@@ -57,6 +57,11 @@ public record CredentialPaths(Path root) {
     return getClientDirectory().resolve(CA_FILE);
   }
 
+  /** A browser trusts an imported authority for every site that its certificate permits. */
+  public Path getBrowserCaFile() {
+    return getClientDirectory().resolve("browser-ca.crt");
+  }
+
   public Path getTokenFile(String name) {
     return getClientDirectory().resolve(name + ".token");
   }

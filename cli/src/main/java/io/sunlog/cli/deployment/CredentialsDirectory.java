@@ -34,9 +34,6 @@ public final class CredentialsDirectory {
 
   private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1", "::1");
 
-  /** A browser trusts an imported authority for every site that its certificate permits. */
-  private static final String BROWSER_CA_FILE = "browser-ca.crt";
-
   /** Lets a secret scanner recognise a token. */
   private static final String TOKEN_PREFIX = "sunlog_";
 
@@ -94,8 +91,7 @@ public final class CredentialsDirectory {
     hostsById.putAll(hostsByGateway);
     hostsById.values().forEach(allHosts::addAll);
     PrivateFiles.writeFile(
-        paths.getClientDirectory().resolve(BROWSER_CA_FILE),
-        authority.formatConstrainedCertificate(allHosts));
+        paths.getBrowserCaFile(), authority.formatConstrainedCertificate(allHosts));
     String tokens = updateTokens(grants);
     Instant expiry = authority.getExpiry();
     for (Map.Entry<String, List<String>> replica : hostsById.entrySet()) {
