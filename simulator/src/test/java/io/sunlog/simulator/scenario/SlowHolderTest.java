@@ -318,8 +318,10 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
-  /** Only appends report the commit index, because no later heartbeat of a holder arrives. */
-  /** The next leader's padding passes a few lost indexes, but not 2,000. */
+  /**
+   * Only appends report the commit index, because no later heartbeat of a holder arrives. The next
+   * leader's padding passes a few lost indexes, but not 2,000.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 2000})
   void replicasDoNotWaitForACommitIndexThatWasLost(int furtherWriteCount) {
