@@ -120,7 +120,7 @@ class BacklogAttributionTest extends LivenessScenario {
       for (int count = 0; count < 492; count++) {
         writes.add(client.assignSequence(InventoryRequests.appendRecord(900)));
       }
-      network.capBandwidth(gateway, megabits * MEGABIT, ofMinutes(5));
+      network.capBandwidth(gateway, (long) megabits * MEGABIT, ofMinutes(5));
     }
     for (int index = 0; index < writes.size(); index++) {
       submitUntilOk(index / 492, writes.get(index));
