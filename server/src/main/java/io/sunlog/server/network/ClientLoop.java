@@ -20,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  * for its sockets, so it lends itself to the protocol thread if that has the capacity.
  */
 final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEventLoop {
+  /**
+   * A backlog is read in parts, so that the first requests are under way while the others are read.
+   * See journal/edge-cost.md.
+   */
+  static final int MAX_EVENTS_PER_POLL = 256;
+
   /** A lent loop without a request for this long waits for its sockets again. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofMillis(30).toNanos();
 
@@ -123,6 +129,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
       requestNanos = System.nanoTime();
       startInterval(requestNanos);
     }
+    endIntervalIfBacklogged(eventCount);
     return eventCount;
   }
 
@@ -142,8 +149,9 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
     long earlierCount = counter.getRequestCount();
     turnStartNanos = nowNanos;
     borrowingThread = Thread.currentThread();
+    int eventCount;
     try {
-      getHandler().pollWithoutBlocking();
+      eventCount = getHandler().pollWithoutBlocking();
       runAllTasks(0);
     } finally {
       borrowingThread = null;
@@ -152,6 +160,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
       requestNanos = nowNanos;
     }
     startInterval(nowNanos);
+    endIntervalIfBacklogged(eventCount);
     return intervalNanos > 0
         && afterPollTasks.isEmpty()
         && nowNanos - requestNanos < IDLE_TIMEOUT_NANOS
@@ -182,6 +191,12 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
   private void startInterval(long nowNanos) {
     pollNanos = nowNanos;
     intervalNanos = pacer.getIntervalNanos(nowNanos);
+  }
+
+  private void endIntervalIfBacklogged(int eventCount) {
+    if (eventCount >= MAX_EVENTS_PER_POLL) {
+      intervalNanos = 0;
+    }
   }
 
   /** Returns false at once if the borrower has no capacity, and otherwise true after the loan. */

@@ -1,5 +1,6 @@
 package io.sunlog.server.network;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -51,7 +52,10 @@ public final class ClientNetwork implements AutoCloseable {
         Math.clamp(
             coreCount - 1, 1, Math.clamp(coreCount / 2, DEFAULT_EVENT_LOOPS, MAX_EVENT_LOOPS));
     IoHandlerFactory handlers =
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        Epoll.isAvailable()
+            ? EpollIoHandler.newFactory(
+                ClientLoop.MAX_EVENTS_PER_POLL, DefaultSelectStrategyFactory.INSTANCE)
+            : NioIoHandler.newFactory();
     PollPacer pacer = new PollPacer(System.nanoTime(), clusterIntervalNanos);
     eventLoops =
         new MultiThreadIoEventLoopGroup(

@@ -42,8 +42,9 @@ final class RedirectingIoHandler implements IoHandler {
     this.wakeUp = wakeUp;
   }
 
-  void pollWithoutBlocking() {
-    delegate.run(NON_BLOCKING);
+  /** Returns the number of events. */
+  int pollWithoutBlocking() {
+    return delegate.run(NON_BLOCKING);
   }
 
   @Override

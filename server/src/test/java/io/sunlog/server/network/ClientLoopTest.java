@@ -4,22 +4,28 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.sunlog.node.loop.EventLoopMigrator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -27,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Runs an echo server on a real event loop, and a thread in the role of the protocol thread. */
 @Timeout(120)
@@ -90,6 +98,59 @@ class ClientLoopTest {
     socket.close();
     network.close();
     stopProtocolThread();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void runsItsTasksBetweenThePartsOfABacklog() throws Exception {
+    int socketCount = ClientLoop.MAX_EVENTS_PER_POLL + 50;
+    AtomicInteger readCount = new AtomicInteger();
+    BlockingQueue<Integer> readCountsAtTasks = new LinkedBlockingQueue<>();
+    SocketAddress address =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(
+                new SimpleChannelInboundHandler<ByteBuf>() {
+                  @Override
+                  public boolean isSharable() {
+                    return true;
+                  }
+
+                  @Override
+                  protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+                    readCount.incrementAndGet();
+                    loop.execute(() -> readCountsAtTasks.add(readCount.get()));
+                  }
+                })
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel()
+            .localAddress();
+    List<Socket> sockets = new ArrayList<>();
+    try (Closer closer = Closer.create()) {
+      while (sockets.size() < socketCount) {
+        sockets.add(closer.register(new Socket()));
+        sockets.getLast().connect(address);
+        sockets.getLast().getOutputStream().write(1);
+        readCountsAtTasks.take();
+      }
+      loop.submit(
+              () -> {
+                readCount.set(0);
+                for (Socket each : sockets) {
+                  each.getOutputStream().write(2);
+                }
+                return null;
+              })
+          .sync();
+
+      assertThat(readCountsAtTasks.take()).isLessThanOrEqualTo(ClientLoop.MAX_EVENTS_PER_POLL);
+      for (int count = 2; count < socketCount; count++) {
+        readCountsAtTasks.take();
+      }
+      assertThat(readCountsAtTasks.take()).isEqualTo(socketCount);
+    }
   }
 
   @Test
