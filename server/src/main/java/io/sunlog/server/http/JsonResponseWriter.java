@@ -21,7 +21,8 @@ import java.io.UncheckedIOException;
 
 /**
  * Writes a {@link Response} as one JSON object, with the fields of its result at the top level.
- * Numbers are JSON numbers, zeros included. An empty string is omitted, or null in a status.
+ * Numbers are JSON numbers, zeros included. An empty string is omitted, or null in a status, unless
+ * its field is optional: in a logged update, it removes a value.
  *
  * <p>It reads the protobuf encoding, in which answers and feed entries are produced, and so needs
  * neither message objects nor reflection.
@@ -128,7 +129,9 @@ public final class JsonResponseWriter {
     if (field.repeated) {
       json.writeFieldName(field.name);
       writeElements(json, message, field);
-    } else if (field.type != FieldDescriptor.Type.STRING || message.readLength(offset) > 0) {
+    } else if (field.type != FieldDescriptor.Type.STRING
+        || field.hasPresence
+        || message.readLength(offset) > 0) {
       json.writeFieldName(field.name);
       writeValue(json, message, field, offset);
     } else if (isEmptyStringNull(message.schema.descriptor)) {

@@ -97,6 +97,18 @@ class JsonResponseWriterTest {
   }
 
   @Test
+  void keepsTheEmptyTextWithWhichALoggedUpdateRemovesAField() {
+    Response.Builder response = Response.newBuilder();
+    var request =
+        response.getLogPageBuilder().addEntriesBuilder().getWriteBuilder().getRequestBuilder();
+    request.getUpdateEventBuilder().setEventId("gig").setOpensAt("").setGroup("");
+
+    assertThat(JsonResponseWriter.encodeResponse(response.build()))
+        .asString(UTF_8)
+        .contains("\"event_id\":\"gig\",\"opens_at\":\"\",\"group\":\"\"}");
+  }
+
+  @Test
   void escapesTextOfAnyLength() throws IOException {
     String text = "\"\\\n\0é東🎫".repeat(3000);
     byte[] json = JsonResponseWriter.encodeResponse(Response.newBuilder().setMessage(text).build());
