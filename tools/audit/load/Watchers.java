@@ -15,12 +15,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /** Records the replicas' statuses, the change feed and seat streams. */
 final class Watchers {
   private static final int SEAT_STREAM_COUNT = 24;
   private static final int POLL_MILLIS = 1000;
   private static final int SAMPLE_PAGE_LIMIT = 500;
+  private static final int SAMPLE_READER_COUNT = 8;
   private static final int SAMPLE_INTERVAL = 10_000;
 
   /** A replica's latest status, and when it was requested. */
@@ -94,7 +96,19 @@ final class Watchers {
 
   /** Reads a page for about every second of load, so that a replica's gaps are among them. */
   void sampleFeed(Caller caller, LongPredicate condition, long lastIndex) {
-    long from = 1 + ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL);
+    long offset = 1 + ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL);
+    Parallel.runAll(
+        LongStream.range(0, SAMPLE_READER_COUNT)
+            .mapToObj(
+                reader ->
+                    () ->
+                        readSamples(
+                            caller, condition, offset + reader * SAMPLE_INTERVAL, lastIndex)));
+  }
+
+  private void readSamples(
+      Caller caller, LongPredicate condition, long firstIndex, long lastIndex) {
+    long from = firstIndex;
     while (from + SAMPLE_PAGE_LIMIT <= lastIndex && condition.test(from)) {
       var page =
           ReadLogRequest.newBuilder()
@@ -110,7 +124,10 @@ final class Watchers {
               .join()
               .response();
       recordPage(caller, startNanos, page, response);
-      from += response.getOutcome() == Outcome.OUTCOME_UNKNOWN ? 0 : SAMPLE_INTERVAL;
+      from +=
+          response.getOutcome() == Outcome.OUTCOME_UNKNOWN
+              ? 0
+              : SAMPLE_READER_COUNT * SAMPLE_INTERVAL;
     }
   }
 
