@@ -504,6 +504,7 @@ Bugs:
 - [A model's review as a user](user-review.md)
 - [Design review](design-review.md)
 - [Independent check](independent-check.md)
+- [Independent check of 0.1.0](independent-check-of-0-1-0.md)
 - [Independent test of conditional commit and admission](independent-test-commit.md)
 - [Independent test of grants, the index window and elections](independent-test-faults.md)
 - [Independent test of identity, recovery and restore](independent-test-identity.md)
