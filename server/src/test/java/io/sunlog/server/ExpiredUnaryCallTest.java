@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Timeouts;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +58,21 @@ class ExpiredUnaryCallTest {
     client.exchangeSettings();
 
     assertThat(takeQuery()).contains("retry");
+  }
+
+  /** A client's probe waits behind its upload, so both become complete in the same read. */
+  @Test
+  void callWhoseUploadOutlastsTheRequestTimeoutIsSubmitted() throws Exception {
+    int uploadId = client.startCall(SunlogGrpc.getGetSeatMethod());
+    client.exchangeSettings();
+    Thread.sleep(Duration.ofNanos(Timeouts.REQUEST_TIMEOUT_NANOS));
+
+    client.startBuffering();
+    client.sendLastMessage(uploadId, createRead("upload"));
+    client.sendLastMessage(client.startCall(SunlogGrpc.getGetSeatMethod()), createRead("probe"));
+    client.exchangeSettings();
+
+    assertThat(takeQuery() + takeQuery()).contains("upload", "probe");
   }
 
   /** Buffers the reads of the backlog, and returns their stream ids. */

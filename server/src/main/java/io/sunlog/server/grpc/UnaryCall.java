@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class UnaryCall implements ResponseSink {
   private static final int CALL_OVERHEAD_BYTES = 1536;
 
-  /** When the HEADERS frame was read, on the clock of {@link System#nanoTime}. */
-  final long startNanos = System.nanoTime();
-
   private final UnaryCalls connection;
   private final UnaryMethod method;
   private final Caller caller;
@@ -39,6 +36,7 @@ final class UnaryCall implements ResponseSink {
   private @Nullable UnaryInput input;
 
   private boolean messageReceived;
+  private long arrivalNanos;
 
   UnaryCall(
       UnaryCalls connection,
@@ -51,7 +49,7 @@ final class UnaryCall implements ResponseSink {
     this.stream = stream;
     this.method = method;
     this.caller = caller;
-    deadlineNanos = UnaryHeaders.parseDeadlineNanos(headers, startNanos);
+    deadlineNanos = UnaryHeaders.parseDeadlineNanos(headers, System.nanoTime());
     input = new UnaryInput(UnaryHeaders.getEncoding(headers));
     transferCharge = account.createTransferCharge();
     callCharge = account.createProcessingCharge();
@@ -66,6 +64,7 @@ final class UnaryCall implements ResponseSink {
       if (input != null && messageReceived) {
         transferCharge.setBytes(0);
         callCharge.setBytes(CALL_OVERHEAD_BYTES + (long) input.getAllocatedBytes());
+        arrivalNanos = System.nanoTime();
         connection.enqueueCall(this);
       } else if (input != null) {
         transferCharge.setBytes(input.getAllocatedBytes());
@@ -74,6 +73,11 @@ final class UnaryCall implements ResponseSink {
     if (endOfStream && !messageReceived) {
       failCall(Status.INTERNAL.withDescription("the call ended without a complete request"));
     }
+  }
+
+  /** Returns the {@link System#nanoTime} of the message's last frame: an upload is no backlog. */
+  long getArrivalNanos() {
+    return arrivalNanos;
   }
 
   private boolean admitMessageSize(long sizeBytes) {

@@ -120,7 +120,7 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     try {
       for (long nowNanos = startNanos; !waitingCalls.isEmpty(); nowNanos = System.nanoTime()) {
         UnaryCall oldest = waitingCalls.getFirst();
-        long ageNanos = nowNanos - oldest.startNanos;
+        long ageNanos = nowNanos - oldest.getArrivalNanos();
         if (oldest.isClosed()) {
           waitingCalls.removeFirst();
         } else if (nowNanos - startNanos > MAX_SLICE_NANOS) {
