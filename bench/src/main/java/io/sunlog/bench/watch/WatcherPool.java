@@ -35,9 +35,6 @@ public final class WatcherPool {
   /** Bounds the concurrent handshakes. */
   private static final int MAX_CONNECTING_COUNT = 1000;
 
-  /** About a third of a core. More loops would each wake up for fewer sockets. */
-  private static final int WATCHERS_PER_EVENT_LOOP = 7000;
-
   private static final Duration ATTACH_PROGRESS_TIMEOUT = Duration.ofSeconds(15);
 
   /** Receipt times are rounded up to this, so that many watchers share one record. */
@@ -148,7 +145,7 @@ public final class WatcherPool {
    */
   private EventLoopGroup createEventLoops() {
     return new MultiThreadIoEventLoopGroup(
-        Math.ceilDiv(assignment.watcherCount(), WATCHERS_PER_EVENT_LOOP),
+        Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
         new DefaultThreadFactory("watchers", true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
       @Override
