@@ -2,7 +2,7 @@
 
 ## Problem
 HTTP took about 130 µs of server CPU time for each operation, unary gRPC 100 and many connections 119. Sequential embedded reads
-seemed 40% slower than in cffc894, and feed pages as JSON had half its throughput. [The manual](../docs/interfaces.md) has the final figures.
+seemed 40% slower than in cffc894, and feed pages as JSON had half its throughput. `docs/interfaces.md` at 13f822d0 has the final figures.
 All runs below were on 8-CPU virtual machines with varying steal time.
 
 ## Where the time goes

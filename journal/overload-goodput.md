@@ -41,7 +41,7 @@ Starting the limit only at a probe's response failed in simulation: at three tim
 Applying the 500 ms rule to HTTP exposed an older fault: a session whose `CreateClient` the client itself refused never asked again.
 
 ## Result
-[The manual](../docs/interfaces.md#overload) has the three final pairs. None had an election, and unknown outcomes ended within 1 s. The goodput was 112%, 63% and 92% of the
+`docs/interfaces.md` at 13f822d0 has the three final pairs. None had an election, and unknown outcomes ended within 1 s. The goodput was 112%, 63% and 92% of the
 capacity, and latency was normal after 7, 1 and 1 s. So one run met every target, and in the last two the load was at most 2.8 times the capacity.
 
 The final workload has clients only in Tokyo, because with 80%, 10% and 10% in three regions the capacity is ambiguous: in the overload the two small

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /**
  * Prints the median microseconds of each operation through each interface of a running replica, as
- * a Markdown table. One request is in flight at a time. docs/interfaces.md has the command.
+ * a Markdown table. One request is in flight at a time. docs/reference/costs.md has the command.
  */
 public final class InterfaceBenchmark {
   private static final List<Integer> SEAT_COUNTS = List.of(100, 1_000_000);

@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 /**
  * Times each command, query and conflict test, from bytes to bytes, on small and large events. Each
  * round undoes its commands, so the occupancy stays the same. With the argument {@code mapped}, the
- * sections have rows and categories. docs/inventory-cost.md has the command.
+ * sections have rows and categories. docs/reference/costs.md has the command.
  */
 public final class OperationBenchmark {
   private static final String EVENT = "event-1";

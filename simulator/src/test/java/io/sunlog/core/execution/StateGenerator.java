@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 
 /**
  * Writes the snapshot of a large inventory, for measurements that cannot wait for the API to sell
- * it. docs/inventory-cost.md has the command.
+ * it. docs/reference/costs.md has the command.
  */
 public final class StateGenerator {
   private static final int SECTION_SEATS = 1000;
