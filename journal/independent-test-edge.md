@@ -26,7 +26,7 @@ Not checked: drains with open unary calls, and Netty's leak detector.
 
 ## Retry storms
 One replica shared a core with a busy loop, and `tools/retry-storm` had five cores of a machine with a load average of 30 to 70. The deadline was 300 ms. Each figure is the answers a second of one run.
-Commit ba2e84bd1, on the branch `wip/t-edge`, has both attempts with their tests. Neither was kept.
+Neither attempt was kept, and their code is not in the repository. [A later one](edge-cost.md#hang-171-a-short-accept-queue) shortened the accept queue.
 
 **HANG-170: one backlog at a time.** A loop stopped reading each connection on which one read cancelled 64 calls before their start, except one, which had up to 1 s to catch up.
 
