@@ -224,6 +224,29 @@ class UpgradeTest(SystemTest):
     def test_longer_log_of_another_cluster_is_fenced(self):
         self.check_foreign_directory(40)
 
+    def test_truncated_feed_is_served_and_backed_up_while_a_replica_is_down(self):
+        """It also runs with a checkout of cffc894, which did not record its truncations."""
+        cluster = self.start_release(settings={"log_retention": "16MiB"})
+        session = Session(cluster)
+        session.create_event()
+        session.append_records(44)
+        wait_until(lambda: cluster.read_resource("/v1/log?from=1&limit=1").get("reason") == "log_compacted",
+                   "the feed's truncation")
+        cluster.stop_replicas()
+        # The default retention is larger, so the missing entries would be within it.
+        cluster.write_configurations("test", {})
+        started_ids = cluster.ids[:-1]
+        start_new_release(cluster, *started_ids)
+        cluster.wait_until_ready(*started_ids)
+        session.order_seat(7)
+        # The replicas then have asked their peers for the missing entries.
+        time.sleep(20)
+        for item in started_ids:
+            page = cluster.send_request(item, "GET", "/v1/log?limit=1", timeout_s=20)
+            self.assertEqual(page["outcome"], "ok", page)
+        result = cluster.run_command("backup", self.directory / "sale.backup", check=False)
+        self.assertEqual(result.returncode, 0, result.stderr)
+
     def test_largest_retention_keeps_its_records_for_all_replicas(self):
         cluster = self.create_cluster(settings={"log_retention": "8MiB"})
         cluster.update_settings("a-3", log_retention="32MiB")
