@@ -35,7 +35,7 @@ class JavaProgram:
 
     def collect_lines(self):
         for line in self.process.stdout:
-            print(f"{self.class_name}: {line[:400].rstrip()}")
+            print(f"{self.class_name}: {line[:1000].rstrip()}")
             self.lines.put(line.rstrip())
         self.lines.put(None)
 
