@@ -14,12 +14,15 @@ A write decodes its cell into one reused `Session`, so the rules stay in one cla
 An object that shrinks returns to its cell only after the next snapshot, so a busy client does not allocate at each write.
 
 ## Result
-Nine replicas of 4 cores, as in [the main job's table](where-the-time-goes.md#set-up). Cores for each replica, averaged over all replicas and sales of `stampede.yaml --rate-scale 2`.
+Nine replicas of 4 cores, as in [the main job's table](where-the-time-goes.md#set-up), in alternating runs. Figures are cores for each replica, averaged over all replicas and sales.
 
-| Variant | All threads | Collector | Snapshots | Execution |
-|---|---|---|---|---|
-| Before | 1.42 | 0.230 | 0.120 | 0.343 |
-| Cells | 1.26 | 0.106 | 0.064 | 0.326 |
-| Before, with a touched heap of 4.5 GiB | 1.21 | 0.091 | 0.112 | 0.313 |
+| `stampede.yaml --rate-scale 2` | All threads | Collector | Snapshots | CPU s per million answered | Unknown, % |
+|---|---|---|---|---|---|
+| Before | 1.42, 1.37, 1.27 | 0.23, 0.22, 0.21 | 0.12, 0.13, 0.12 | 33.0, 32.2, 37.8 | 2.9, 4.5, 24 |
+| Cells | 1.26, 1.20, 1.26 | 0.11, 0.09, 0.14 | 0.06, 0.06, 0.09 | 29.3, 27.2, 29.5 | 3.3, 0.9, 3.8 |
+| Before, with a touched heap of 4.5 GiB | 1.21 | 0.09 | 0.11 | 29.3 | 7.3 |
 
-One run each. The last shed 7% of its operations, against 3% in the others, which lowers its figures.
+**The CPU time falls by about 12%.** The third run before the change had 40% steal on its gateways, and shed so much that it did less work. Only the first run with cells was checked; it was linearizable.
+
+With 30,000 clients, most busy sessions are objects, and **execution costs 7 to 10% more**: 0.212 and 0.215 against 0.199 and 0.196, on `surge.yaml` with sales of 15 s at 240,000 a second.
+All threads took 1.00 and 1.02 against 1.01 and 0.97. The main job took 112 CPU s per million after all changes, and 111 before.

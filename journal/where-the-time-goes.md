@@ -7,7 +7,7 @@ On one 32-core machine, nine replicas share a disk and a scheduler with the load
 2. Do nine replicas of 4 cores hold `stampede.yaml` through the loss of a region and a power loss? A killed process keeps its page cache, so only a machine's power loss tests the fsyncs.
 3. `surge.yaml` at a million operations a second collapsed, and `stampede.yaml` at 500,000 had a p99 of 623 ms. Both runs were void. Is the limit the generator, the relay or a replica's thread?
 
-The smallest set-up that answers them has a machine for each replica and for each region's load process.
+The smallest set-up that answers them has a machine for each replica and for each region's load process. This entry answers the first, and [the next](four-cores-at-the-limit.md) the others.
 
 ## Set-up
 Fourteen AMD EPYC virtual machines in five sites: a replica on each of nine with 4 cores and 16 GiB, and a load process for each region, with 8 cores in the sales' regions and 4 elsewhere.
@@ -116,3 +116,89 @@ The replicas used 4.4 cores together, or **111 CPU s for each million operations
 - **The other sales' slowest writes** have a slow fsync (4 to 5 ms instead of 0.8), or a thread that waited for a core.
 
 So at this rate the machines mostly wait, for a round trip that the fault tolerance requires. The typical write is within 1.05 to 1.3 times the limit, and the speed work went to the higher rates below.
+
+## After the changes
+The same job on a2e208a0, after [the changes for higher rates](four-cores-at-the-limit.md), on other machines. **One run**, linearizable with 10 ms of clock offset allowed for, and with no unknown outcome.
+It is **void**: the generator's p99 lateness was 5 ms, and Tokyo's load machine had 15% steal. These machines' round trips were 1.6 to 2 ms longer between sites, and 1.4 ms at best inside one.
+
+| Sale, ms | Limit | Settled writes: typical, slowest 1% | Whole sale | Settled home reads | All operations of all regions | Typical, slowest 1% over the limit |
+|---|---|---|---|---|---|---|
+| Tokyo | 33.3 | 39.3, 63.3 | 39.4, 66.1 | 36.9, 59.9 | 38.0, 244.6 | 1.18, 1.9 |
+| Frankfurt | 21.1 | 25.5, 46.6 | 25.6, 50.1 | 25.2, 49.7 | 26.8, 258.0 | 1.21, **2.2** |
+| Virginia | 77.0 | 80.1, 93.5 | 80.1, 95.8 | 80.3, 91.0 | 80.3, 197.0 | 1.04, 1.2 |
+
+| Phase | State | Half, ms | 90% | Last | The last two |
+|---|---|---|---|---|---|
+| everyday | Applied its last entry, after its end | 91 | 97 | 107 | tokyo-1, seoul-1 |
+| tokyo | Applied its last entry, after its end | 95 | 135 | 137 | frankfurt-1, frankfurt-2 |
+| tokyo | Followed a leader in tokyo, after its start | 1861 | 1903 | 1906 | frankfurt-1, frankfurt-2 |
+| frankfurt | Applied its last entry, after its end | 70 | 135 | 146 | tokyo-1, seoul-1 |
+| frankfurt | Followed a leader in frankfurt, after its start | 1644 | 1732 | 1748 | tokyo-1, seoul-1 |
+| virginia | Applied its last entry, after its end | 88 | 101 | 114 | tokyo-1, seoul-1 |
+| virginia | Followed a leader in virginia, after its start | 1532 | 1566 | 1577 | tokyo-2, seoul-1 |
+
+| Stage, mean ms | tokyo, fastest 1% | tokyo, all | tokyo, slowest 1% | frankfurt, fastest 1% | frankfurt, all | frankfurt, slowest 1% | virginia, fastest 1% | virginia, all | virginia, slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|
+| At the gateway, until proposed | 0.00 | 0.00 | 0.05 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| Network, gateway to leader and back | 0.00 | 0.13 | 1.77 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| At the leader, until sent to the deciding follower | 0.05 | 0.27 | 2.65 | 0.02 | 0.14 | 0.13 | 0.04 | 0.24 | 1.00 |
+| Network, leader to that follower and back | 31.58 | 33.10 | 40.09 | 19.35 | 21.77 | 30.13 | 75.22 | 76.36 | 80.98 |
+| At the follower, until its disk write starts | 0.02 | 0.08 | 0.17 | 0.02 | 0.15 | 0.56 | 0.01 | 0.04 | 0.04 |
+| Its write and fsync | 0.50 | 1.08 | 1.58 | 0.42 | 1.88 | 10.94 | 0.35 | 0.57 | 0.77 |
+| Until it acknowledges | 0.07 | 0.20 | 0.26 | 0.06 | 0.39 | 2.20 | 0.05 | 0.09 | 0.10 |
+| At the leader, until it announces the commit | 0.00 | 0.01 | 0.30 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 | 0.00 |
+| At the gateway, until applied | 0.11 | 0.48 | 2.21 | 0.06 | 0.39 | 0.45 | 0.10 | 0.44 | 2.99 |
+| Until the responses are encoded | 0.05 | 0.25 | 1.75 | 0.02 | 0.22 | 0.68 | 0.04 | 0.23 | 1.63 |
+| Sum | 32.38 | 35.61 | 50.83 | 19.94 | 24.93 | 45.10 | 75.80 | 77.96 | 87.51 |
+| Deciding follower | seoul-1, 100% | seoul-1, 100% | seoul-1, 100% | london-2, 95% | london-2, 64% | london-1, 55% | london-1, 100% | london-1, 77% | london-1, 68% |
+| Writes followed | 1592 of 160406 | 159172 of 160406 | 1592 of 160406 | 1528 of 153506 | 152726 of 153506 | 1528 of 153506 | 1526 of 154042 | 152562 of 154042 | 1526 of 154042 |
+
+| Sale | Machine | Computing | Sockets | Files | Wake-ups | Tunnels and the rest | Steal | Idle | Disk busy | Mbit/s sent | Busiest thread: running + runnable |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Tokyo | frankfurt-1 | 8 | 1 | 1 | 1 | 15 | 0 | 73 | 9 | 10 | 31 + 2 |
+| Tokyo | frankfurt-2 | 4 | 1 | 0 | 1 | 10 | 0 | 83 | 5 | 9 | 17 + 1 |
+| Tokyo | load-tokyo | 6 | 2 | 0 | 1 | 8 | 15 | 67 | 0 | 41 | 55 + 1 |
+| Tokyo | london-1 | 8 | 2 | 1 | 2 | 15 | 32 | 40 | 26 | 9 | 30 + 9 |
+| Tokyo | london-2 | 6 | 1 | 1 | 1 | 14 | 7 | 69 | 10 | 10 | 26 + 3 |
+| Tokyo | seoul-1 | 9 | 2 | 2 | 2 | 20 | 8 | 55 | 39 | 12 | 36 + 7 |
+| Tokyo | tokyo-1 | 12 | 2 | 1 | 2 | 19 | 2 | 60 | 13 | 32 | 48 + 6 |
+| Tokyo | tokyo-2 | 15 | 2 | 1 | 2 | 27 | 4 | 45 | 17 | 44 | 54 + 17 |
+| Tokyo | virginia-1 | 9 | 1 | 1 | 1 | 17 | 2 | 68 | 12 | 9 | 33 + 3 |
+| Tokyo | virginia-2 | 7 | 1 | 1 | 1 | 11 | 3 | 77 | 9 | 9 | 24 + 1 |
+| Frankfurt | frankfurt-1 | 13 | 2 | 1 | 2 | 28 | 1 | 52 | 15 | 31 | 52 + 12 |
+| Frankfurt | frankfurt-2 | 13 | 2 | 1 | 2 | 27 | 8 | 45 | 17 | 46 | 55 + 13 |
+| Frankfurt | load-frankfurt | 5 | 2 | 0 | 1 | 6 | 2 | 84 | 0 | 35 | 58 + 0 |
+| Frankfurt | london-1 | 8 | 2 | 2 | 2 | 19 | 31 | 35 | 49 | 10 | 34 + 13 |
+| Frankfurt | london-2 | 5 | 2 | 2 | 2 | 18 | 26 | 44 | 46 | 11 | 26 + 9 |
+| Frankfurt | seoul-1 | 7 | 1 | 1 | 1 | 14 | 6 | 70 | 9 | 11 | 30 + 2 |
+| Frankfurt | tokyo-1 | 8 | 1 | 1 | 1 | 12 | 0 | 77 | 6 | 15 | 28 + 1 |
+| Frankfurt | tokyo-2 | 8 | 2 | 1 | 1 | 16 | 17 | 55 | 15 | 9 | 33 + 4 |
+| Frankfurt | virginia-1 | 5 | 1 | 1 | 1 | 12 | 2 | 78 | 10 | 8 | 21 + 1 |
+| Frankfurt | virginia-2 | 6 | 1 | 1 | 1 | 11 | 4 | 77 | 9 | 8 | 24 + 1 |
+| Virginia | frankfurt-1 | 9 | 2 | 1 | 2 | 18 | 6 | 63 | 20 | 10 | 37 + 3 |
+| Virginia | frankfurt-2 | 9 | 1 | 1 | 1 | 16 | 8 | 62 | 20 | 10 | 36 + 3 |
+| Virginia | load-virginia | 5 | 2 | 0 | 1 | 6 | 4 | 80 | 0 | 35 | 60 + 0 |
+| Virginia | london-1 | 6 | 1 | 2 | 2 | 19 | 3 | 66 | 29 | 11 | 29 + 4 |
+| Virginia | london-2 | 7 | 2 | 2 | 2 | 20 | 14 | 51 | 40 | 12 | 34 + 7 |
+| Virginia | seoul-1 | 8 | 1 | 1 | 1 | 15 | 9 | 64 | 12 | 10 | 35 + 2 |
+| Virginia | tokyo-1 | 7 | 1 | 1 | 1 | 11 | 0 | 78 | 6 | 17 | 26 + 1 |
+| Virginia | tokyo-2 | 7 | 1 | 1 | 1 | 13 | 6 | 71 | 10 | 9 | 29 + 2 |
+| Virginia | virginia-1 | 14 | 2 | 1 | 2 | 32 | 3 | 43 | 13 | 52 | 56 + 20 |
+| Virginia | virginia-2 | 10 | 2 | 1 | 2 | 20 | 5 | 60 | 14 | 23 | 45 + 6 |
+
+The tail moved with the steal, and not with the code. Tokyo's quorum had at most 8% this time, and Virginia decided none of its commits. Both of London's replicas had 26 to 31% during Frankfurt's sale, whose slowest writes waited 11 ms for their fsync.
+
+The replicas took **112 CPU s per million**. The first run's profile shows no large item:
+
+| Percent of all replicas' CPU time | |
+|---|---|
+| Protocol thread: client connections, with parsing and encoding | 14 |
+| Applying writes and answering queries | 12 |
+| Writing to peers; reading and handling their messages | 9; 8 |
+| Its other work, with epoll and the sockets' reads | 26 |
+| Log threads | 9 |
+| Client loops on their own threads | 6 |
+| The feed, its compression, the commit position and maintenance | 7 |
+| Compilers, the collector and the rest | 9 |
+
+The largest avoidable parts are allocating lambdas (2% in all, none above 0.3%), building the status (1.2%), reading `TCP_INFO` (1%) and the trace itself (0.5%). Removing all of them would not come near the target of 70.

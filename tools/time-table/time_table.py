@@ -29,6 +29,14 @@ def list_home_regions(phase):
     return [name for name, region in phase["regions"].items() if (region.get("sale_writes") or {}).get("count")]
 
 
+def get_region(replica_id):
+    return replica_id.rpartition("-")[0]
+
+
+def list_replicas(replicas, region):
+    return [index for index, replica_id in enumerate(replicas) if get_region(replica_id) == region]
+
+
 def print_latencies(phases):
     rows = []
     for phase in phases:
@@ -56,10 +64,11 @@ def print_arrivals(phases, start_at, replicas, traces):
         rows.append([phase["name"], "Applied its last entry, after its end", *format_arrivals({
             name: trace.find_first("STATUS", "value", last_index).micros - offset - end
             for name, trace, offset in zip(replicas, traces, offsets)})])
-        leader = traces[0].find_status(end - SETTLING_S * 1_000_000 // 2).peer
-        if traces[0].find_status(start).peer != leader:
-            rows.append([phase["name"], f"Followed {replicas[leader]}, after its start", *format_arrivals({
-                name: next(status.micros for status in trace.events["STATUS"] if status.micros >= start and status.peer == leader)
+        region = get_region(replicas[traces[0].find_status(end - SETTLING_S * 1_000_000 // 2).peer])
+        leaders = list_replicas(replicas, region)
+        if traces[0].find_status(start).peer not in leaders:
+            rows.append([phase["name"], f"Followed a leader in {region}, after its start", *format_arrivals({
+                name: next(status.micros for status in trace.events["STATUS"] if status.micros >= start and status.peer in leaders)
                 - tracing.estimate_offset(traces, replica, start) - start
                 for replica, (name, trace) in enumerate(zip(replicas, traces))})])
     print_table(["Phase", "State", "Half, ms", "90%", "Last", "The last two"], rows)
@@ -70,7 +79,7 @@ def print_stages(phases, start_at, replicas, traces):
     for phase in phases:
         for region in list_home_regions(phase):
             start, end = get_settled_interval(phase, start_at)
-            gateways = [index for index, name in enumerate(replicas) if name.rpartition("-")[0] == region]
+            gateways = list_replicas(replicas, region)
             results = tracing.follow_writes(traces, gateways, start * 1e6, end * 1e6, phase["replication_quorum"])
             followed = sorted(filter(None, results), key=lambda result: sum(result[0]))
             if not followed:
