@@ -63,7 +63,7 @@ Both sides had the lower background threads. The worst run had 48% steal on two 
 
 ### Resent copies in the leader's queue
 After a leader change with a backlog, the gateways resent their overdue batches to a queue that still held them. The copies filled it, and each 2 MiB then caused an eviction that sorts the whole queue.
-Those evictions took 42% of the leader's protocol thread in two profiles, its iterations took up to 1.2 s, and its followers deposed it. The queue now ignores a copy of a batch that it holds. With all changes, evictions were below 3% of a profile.
+Those evictions took 42% of the leader's protocol thread in two profiles. In one, its peers measured a response delay of 1.2 s, and it handed off. The queue now ignores a copy of a batch that it holds. With all changes, evictions were at most 3% of a profile.
 
 ### Prefetching in a replay
 A restarted leader applied about 1,500 entries a second for 3 s, with 92,000 waiting. The prefetch had marked all entries as done after its first 256 loads. Each other event then stopped the replay for several iterations of the protocol thread.
