@@ -281,6 +281,8 @@ class ConditionalCommitTest extends RollbackScenario {
         .isEqualTo(cluster.getStatus(TOKYO_1).lastIndex());
     assertThat(order.isDone()).as("acknowledged with 2 copies").isFalse();
     withdrawals.releaseMessages();
+    cluster.runFor(ofMillis(100));
+    assertThat(order.isDone()).as("acknowledged with 2 copies after the withdrawal").isFalse();
     healAndCheckHistory();
   }
 
