@@ -62,4 +62,4 @@ Ten of [that list](system-tests.md) now have a test on three real replicas. All 
 | `stalled_follower_fails_backups` | `test_backup_avoids_a_follower_whose_disk_hangs` | |
 | `unreadable_oldest_segment_blocks_backups` | `test_backup_beside_an_unopenable_feed_segment_has_all_records` | The peers still have the records |
 
-The other eleven keep their weaker replacements. Two of them guard against a wrong answer: `run_eviction_load` and `hold_expires_early_after_peer_timeout`. The rest concern memory, slow uplinks, expired sessions and a truncated feed of cffc894.
+The other eleven [were ported later](independent-test-of-the-last-changes.md).

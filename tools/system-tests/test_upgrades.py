@@ -21,6 +21,8 @@ REPLICA_COUNT = int(os.environ.get("REPLICA_COUNT", "3"))
 GENERATOR = random.Random(int(os.environ.get("SEED", "1")))
 MAX_WRITE_GAP_S = 10
 SEAT_COUNT = 1_000_000
+# For this long an absent replica may have the start of a truncated feed, so a read of it is unknown.
+ABSENCE_TIMEOUT_S = 300
 
 
 class Writer:
@@ -229,7 +231,8 @@ class UpgradeTest(SystemTest):
         cluster = self.start_release(settings={"log_retention": "16MiB"})
         session = Session(cluster)
         session.create_event()
-        session.append_records(44)
+        records = session.append_records(44)
+        last_index = max(records)
         wait_until(lambda: cluster.read_resource("/v1/log?from=1&limit=1").get("reason") == "log_compacted",
                    "the feed's truncation")
         cluster.stop_replicas()
@@ -239,13 +242,19 @@ class UpgradeTest(SystemTest):
         start_new_release(cluster, *started_ids)
         cluster.wait_until_ready(*started_ids)
         session.order_seat(7)
-        # The replicas then have asked their peers for the missing entries.
-        time.sleep(20)
+        deadline = time.monotonic() + ABSENCE_TIMEOUT_S + MAX_WRITE_GAP_S
+        cluster.run_command("backup", self.directory / "partial.backup", "--feed-from", last_index)
+
+        def read_first_page(replica_id):
+            page = cluster.send_request(replica_id, "GET", "/v1/log?limit=1")
+            return page["outcome"] != "unknown" and page
+
         for item in started_ids:
-            page = cluster.send_request(item, "GET", "/v1/log?limit=1", timeout_s=20)
+            page = wait_until(lambda: read_first_page(item), f"the first page at {item}", deadline - time.monotonic())
             self.assertEqual(page["outcome"], "ok", page)
-        result = cluster.run_command("backup", self.directory / "sale.backup", check=False)
-        self.assertEqual(result.returncode, 0, result.stderr)
+            self.assert_records(cluster, item, {index: data for index, data in records.items()
+                                                if index >= page["entries"][0]["index"]})
+        cluster.run_command("backup", self.directory / "sale.backup")
 
     def test_largest_retention_keeps_its_records_for_all_replicas(self):
         cluster = self.create_cluster(settings={"log_retention": "8MiB"})
