@@ -28,10 +28,13 @@ An entry describes the code of its own time, and a later one can replace its des
 - [Batches from the socket to the gateway](client-loops.md)
 - [CPU time at the design rate](design-rate-cpu.md)
 - [Figures after grants, conditional commit, admission and paging](figures-after-grants-and-conditional-commit.md)
+- [Figures of 0.1.0](figures-of-0-1-0.md)
 - [Figures of the grown system](figures-of-the-grown-system.md)
 - [Measuring SOFAJRaft and etcd fairly](peer-baselines.md)
 - [One thread for the protocol and the replica sockets](event-loop.md)
+- [Replicas of 4 and 8 cores at their limit](four-cores-at-the-limit.md)
 - [Roofline of a write and a read](roofline.md)
+- [Sessions as bytes in their pages](sessions-in-pages.md)
 - [Single requests: their cost, and callers that retry at once](single-requests.md)
 - [The baseline, the current system and SOFAJRaft, compared](comparisons.md)
 - [The collector, the heap and the compiler](collector.md)
@@ -149,8 +152,10 @@ Bugs:
 - [One admission rule](admission.md)
 - [One credit limit and one resend rule](credit-limit.md)
 - [Overload control](overload-control.md)
+- [Single requests at gateways: cost, scaling and overload](edge-cost.md)
 - [Stateless gateways](stateless-gateways.md)
 - [The memory budget](memory-budget.md)
+- [The watched sale: a paced fan-out](paced-fan-out.md)
 - [When a gateway resends a write](resending.md)
 
 Bugs:
@@ -503,8 +508,8 @@ Bugs:
 
 - [A model's review as a user](user-review.md)
 - [Design review](design-review.md)
-- [Independent check](independent-check.md)
 - [Independent check of 0.1.0](independent-check-of-0-1-0.md)
+- [Independent check](independent-check.md)
 - [Independent test of conditional commit and admission](independent-test-commit.md)
 - [Independent test of grants, the index window and elections](independent-test-faults.md)
 - [Independent test of identity, recovery and restore](independent-test-identity.md)
@@ -522,4 +527,5 @@ Bugs:
 - [Review of the rows that were called impossible](review-of-impossible-rows.md)
 - [Review of the tests that changed after cffc894](review-of-changed-tests.md)
 - [Review of the tests that the fixes changed](review-of-tests-changed-by-the-fixes.md)
+- [Reviewing the short manual](review-of-the-short-manual.md)
 - [What the code assumes about its libraries and the kernel](library-assumptions.md)

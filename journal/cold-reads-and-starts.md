@@ -43,3 +43,8 @@ The generator's state has 607 MB modelled and about 490 MB stored without its se
 ## A write to a very large cold event
 Not changed. Entries apply in order, so the stall ends only if every replica has loaded the event before the entry is appended. That needs a round of messages before the append, and a rule for replicas that do not answer.
 A load takes 4 ms for 60,000 seats, and an estimated 1 s for 10 million.
+
+## A restart directly after load
+One run on 240 million seats took 17.9 s from a restart to `/readyz`. It was repeated on 160 million, with three replicas on busy cores, after 30 s of the main job with 400 requests a second on old events: 11.2 s.
+Its log shows where the time goes. The replica listened after about 2.7 s, and its peers vouched for it 0.3 s later, so it voted within the target of 4 s.
+The other 8 s were the replay of the 24 s of log after its snapshot, with cold code and the old events that those writes load. It passes requests to a peer meanwhile. More frequent snapshots would shorten that; they were not tried.

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -118,6 +119,12 @@ class CampaignTest {
   void feedKeepsWhatTheLargerRetentionsCover() {
     assertThat(LongStream.of(91_000_253, 91_000_814, 91_001_153))
         .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-261", withExceptions = AssertionError.class)
+  void writesResumeAlthoughASlowingReplicaWinsTheElection() {
+    assertThat(Simulation.runSeed(302_000_490).violation()).isNull();
   }
 
   @Test
