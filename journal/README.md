@@ -515,6 +515,7 @@ Bugs:
 - [Independent test of identity, recovery and restore](independent-test-identity.md)
 - [Independent test of retention, backups, manifests, HTTP, the codec and log time](independent-test-feed.md)
 - [Independent test of the gateway](independent-test-gateway.md)
+- [Independent test of the last changes before 0.1.0](independent-test-of-the-last-changes.md)
 - [Independent test of the rollback rules](independent-test-rollbacks.md)
 - [Independent test of the upgrade, the settings and operators' changes](independent-test-admin.md)
 - [Independent test of transactions, groups, presales, streams and schedules](independent-test-sales.md)

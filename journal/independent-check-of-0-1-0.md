@@ -104,7 +104,7 @@ Counts are of seed 3. "Held" means that the record has no counterexample.
 | A search for each read's earliest position in the log | Unfinished after 140 s of CPU time, because reads that wait for seconds were tried again at every write | The checker verifies a witness: the answer must be the state at the read's index, and at the highest index seen before it began. That implies linearizability, and it can be sharded |
 | Sequential samples of the final feed | 100 s, from one round trip to the leader for each page | Eight readers for each replica |
 
-Two checks were wrong at first, and demanded more than the manual. Nobody else has reviewed their replacements.
+Two checks were wrong at first, and demanded more than the manual. Another model, which wrote neither, later compared the replacements with the manual. Both match it, but the shortened manual had lost the 2 minutes, which are now in the guarantees.
 
 | Check | False alarms with seed 2 | Replacement |
 |---|---|---|
