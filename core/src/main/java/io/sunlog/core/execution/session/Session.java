@@ -130,6 +130,10 @@ final class Session {
     skipped = SequenceSet.EMPTY;
   }
 
+  boolean isSealed() {
+    return firstKeptSequence == Long.MAX_VALUE;
+  }
+
   long getResultBytes() {
     return getUsedBytes() + (long) resultCount * (RESULT_OVERHEAD_BYTES - HEADER_BYTES);
   }

@@ -159,8 +159,10 @@ public final class SessionTable {
     }
     slots.storeSession(slot, session);
     // One abandoned write keeps all of its session's later results. Trimming them here, a few at a
-    // time, spares the pause of trimming every session at the limit.
-    if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR) {
+    // time, spares the pause of trimming every session at the limit. A sealed session does not
+    // grow,
+    // and its results are of another index range, so their distance from index is not their age.
+    if (resultBytes > limits.maxSessionBytes() / SOFT_LIMIT_DIVISOR && !session.isSealed()) {
       dropResultsThrough(slot, index - oldResultEntryCount);
     }
     evictLeastRecentlyUsed(maxSessionCount);

@@ -173,6 +173,21 @@ class SessionTableTest {
     assertThat(applyCommand(FIRST, 2)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
   }
 
+  /** The results exceed a quarter of the byte limit, above which old ones are dropped. */
+  @Test
+  void indexRangeOfARestoreDoesNotMakeItsKeptResultsOld() {
+    for (long sequence = 1; sequence <= 4; sequence++) {
+      applyCommand(FIRST, sequence);
+    }
+    table.sealThrough(lastIndex);
+    lastIndex = IndexRanges.MIN_START_INDEX;
+
+    for (long sequence = 1; sequence <= 4; sequence++) {
+      assertThat(applyCommand(FIRST, sequence)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+    }
+    assertThat(applyCommand(FIRST, 5)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
   @Test
   void anAbandonedWriteStopsKeepingResultsBeforeTheByteLimit() {
     table =
