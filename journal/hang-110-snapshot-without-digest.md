@@ -11,3 +11,6 @@ Omitting a flagged peer's digest was [rejected earlier](independent-test-rollbac
 **What remains.** A snapshot of an earlier release has no digest until the next one replaces it. The digest in offers and in the metadata is now needed only for those snapshots.
 
 **Tests.** `MissingDigestTest` scripts the seed's fault. The planted bug is `damaged-log-loses-snapshot-digest`.
+
+**The same with an intact log.** Seed 503001116 at 49506202 stopped a former leader in the same way. Its peer had a slow disk, saved its snapshot at index 994 before its log's fsync, and lost power. Its log was shorter but not damaged, and the start took the snapshot's digest only after damage.
+That condition is deleted: a start takes the digest whenever the log lacks it. `intactLeaderKeepsRunningBesideAPeerWhoseSnapshotIsAheadOfItsLog` fails with the condition, which is the planted bug `power-loss-loses-snapshot-digest`.

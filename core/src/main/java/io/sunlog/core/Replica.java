@@ -162,9 +162,7 @@ public final class Replica {
             : loader.takeState(snapshot);
     mutable = MutableState.recover(context, recovered, state.getPrefix());
     local = mutable.createViews();
-    if (recovered.damage() != null) {
-      mutable.restoreSnapshotDigest(state.findLastEntryDigest());
-    }
+    mutable.restoreSnapshotDigest(state.findLastEntryDigest());
     mutable.dropUncomparedEntries(state.getIndex());
     terms = mutable.terms();
     ReplicatedLog log = mutable.log();

@@ -96,8 +96,8 @@ public record MutableState(
   }
 
   /**
-   * Takes the digest of the snapshot's last entry, if a damaged log has lost that entry. Without
-   * one, the entry's writer would have to assume that its own copy is forked.
+   * Takes the digest of the snapshot's last entry, if damage or a power loss has removed that entry
+   * from the log. Without one, the entry's writer would have to assume that its own copy is forked.
    */
   public void restoreSnapshotDigest(@Nullable EntryDigest digest) {
     if (digest != null && createViews().findEntryDigest(digest.position().index()) == null) {

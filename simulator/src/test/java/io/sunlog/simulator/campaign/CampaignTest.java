@@ -128,6 +128,12 @@ class CampaignTest {
   }
 
   @Test
+  @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
+  void feedKeepsTheRecordsThatOnlyTheirRestartedWriterStillHas() {
+    assertThat(Simulation.runSeed(403_001_601).violation()).isNull();
+  }
+
+  @Test
   void intactReplicaDoesNotStopAsReverted() {
     assertThat(Simulation.runSeed(91_003_804).violation()).isNull();
   }

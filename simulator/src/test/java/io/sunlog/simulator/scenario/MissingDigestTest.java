@@ -43,9 +43,27 @@ class MissingDigestTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** Others commit the entry, and seoul-1 saves its snapshot before its own fsync of the log. */
+  @Test
+  void intactLeaderKeepsRunningBesideAPeerWhoseSnapshotIsAheadOfItsLog() {
+    killLeaderAfterSnapshot(() -> getReplica(SEOUL).hangDiskQueue(DiskRequest.Queue.LOG));
+    getReplica(SEOUL).repairDiskSpeed();
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(getEvents(DISK_FLAGGED)).isEmpty();
+    healAndCheckHistory();
+  }
+
   private void killLeaderAfterSnapshot() {
+    killLeaderAfterSnapshot(() -> {});
+  }
+
+  private void killLeaderAfterSnapshot(Runnable faultBeforeWrite) {
     builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(4096).build());
     startCluster();
+    faultBeforeWrite.run();
     getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.SNAPSHOT);
     awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(20_000)));
     pollUntil("the snapshot", () -> getReporters(SNAPSHOT_SAVED).contains(SEOUL));
