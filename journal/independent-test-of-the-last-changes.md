@@ -59,3 +59,28 @@ These verdicts on b847fd15 and 82290d90 are from reading.
 | `commit-earlier-term` | It means its description, but now removes `minCommitIndex` too, so it no longer shows that the term's check is needed by itself |
 | `no-operator-reserve` | It means its description: a full gateway refuses the recovery, also without a leader |
 | `skipped-sequence-runs-twice` | The edit is unchanged; only its test is another |
+
+## The last two fixes
+
+Another tester (a model) tried to break fc0cbc31 and 8385e223, and found no loss, divergence or second execution.
+
+**One remainder of fc0cbc31; not fixed.** `dropOldestResults` still measures age across a restore's index gap. The first time that results reach the hard limit, it drops all restored ones instead of the oldest eighth.
+With a limit of 64 KiB, 700 results and 100 new writes, none remained, against 602 without a restore. Their resends are `session_expired`, so no answer is wrong.
+
+| Can a sealed session that keeps its results… | Verdict |
+|---|---|
+| change the replay of a log of 30b2e9ac? | No, by reading. That release never seals, and its sequences are at most `Long.MAX_VALUE / 2` or counted from 1, so `firstKeptSequence` cannot reach the marker |
+| make replicas diverge? | No. The marker is in the snapshot. Two tables, one reloaded from its snapshot at random, agreed on 1.2 million random commands with 600 seals; 30,324 were duplicates of sealed sessions |
+| run a write twice? | No. That run executed no sequence twice, and none of a sealed id |
+| grow without bound? | No. It gains no result, and the hard limit and evictions still apply. The run's modelled bytes stayed within the budget |
+
+| Can taking the snapshot's digest at each start… | Verdict, by reading |
+|---|---|
+| hide a reverted leader's fork? | No. The digest is of a committed entry, and the leader compares it with its own log, never with its metadata. It only fills in for a missing digest |
+| evict a needed digest? | No. It is added once, and only if the log lacks that entry or holds an uncompared copy. The log then starts at the snapshot, so an earlier digest is unreachable. A later one is of an unfinished install, whose repetition records it again |
+| make a start look like a rollback or a copy? | No. Each start already writes its start mark, the digest joins that write, and no mark includes it |
+
+Three real replicas with default settings were restarted 46 times across 23 snapshots each: the leader, a follower or all, by SIGKILL or SIGTERM, and seven times without their watermarks.
+All 76 starts were vouched for, none was flagged or taken for a copy, and each replica had every order after each restart.
+
+**Not checked:** a real power loss, so those restarts probably never took the new path; a reverted leader together with that path; a replay of a log of 30b2e9ac; a real archive's restore above 64 MiB of results; the two commits' own tests and planted bugs; LOSS-262.
