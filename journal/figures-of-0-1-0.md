@@ -112,3 +112,60 @@ The earlier 2.2 to 2.8 s were until it voted, with no log to replay. This one ha
 | After | 30,000 | 29,403 | 6,010, all in the first second |
 
 At 3.8 times its best step, the cluster answered 101% of that step. There was no election, but 7 handoffs, and the p99 of the nine seconds after the first was 80 to 95 ms.
+
+## The main job on four systems
+`--workload workloads/follow-the-sun.yaml --time-scale 0.15`, with the seeds 9300 to 9302, in this order. Each commit ran its own benchmark, and SOFAJRaft that of 4c733722. All twelve runs were valid, with under 1% steal.
+
+| System | Settled write p99 | Whole-phase write p99 | Settled read p99 | Mean of all; settled | Worst second | Moves | CPU |
+|---|---|---|---|---|---|---|---|
+| 30b2e9ac | 40.2, 25.0, 81.2 | 248, 267, 119 | 38.6, 24.4, 81.9 | 74.5; 68.0 | 289 | 4 | 124 |
+| d3b192b | 47.4, 30.7, 94.9 | 250, 268, 122 | 45.3, 28.8, 93.6 | 73.8; 66.7 | 324 | 4 | 243 |
+| 4c733722 | 40.6, 26.5, 83.1 | 160, 237, 103 | 39.4, 25.8, 83.2 | 61.0; 56.9 | 279 | 3 | 169 |
+| SOFAJRaft | 162, 126, 101 | 164, 432, 127 | 159, 121, 98.9 | 155; 145 | 1,212 | 3 | 287 |
+| 30b2e9ac | 40.2, 25.8, 82.0 | 246, 267, 120 | 38.3, 25.0, 81.9 | 74.3; 68.1 | 291 | 3 | 131 |
+| d3b192b | 43.3, 43.2, 89.3 | 244, 266, 118 | 40.7, 41.4, 88.1 | 73.9; 66.9 | 324 | 4 | 240 |
+| 4c733722 | 38.8, 25.7, 81.7 | 160, 238, 101 | 37.4, 24.7, 82.2 | 60.1; 56.2 | 279 | 3 | 140 |
+| SOFAJRaft | 159, 99.9, 99.2 | 162, 322, 104 | 157, 98.0, 97.2 | 151; 143 | 1,122 | 3 | 285 |
+| 30b2e9ac | 38.5, 24.6, 80.8 | 245, 266, 119 | 37.0, 23.9, 81.7 | 74.1; 67.8 | 285 | 4 | 113 |
+| d3b192b | 45.9, 38.0, 91.8 | 243, 266, 118 | 43.1, 36.4, 93.0 | 73.9; 66.9 | 319 | 4 | 242 |
+| 4c733722 | 38.6, 25.1, 82.6 | 161, 238, 101 | 37.3, 24.1, 82.7 | 60.3; 56.2 | 276 | 3 | 136 |
+| SOFAJRaft | 160, 101, 98.9 | 162, 322, 116 | 157, 98.6, 97.1 | 150; 143 | 1,130 | 3 | 288 |
+
+Against 30b2e9ac, the medians of the settled p99 differ by -1.4, +0.7 and +1.4 ms, which is about the spread between runs. The mean falls by 19%, and the CPU time rises by 13% (7 to 36% in the pairs).
+The target of 58 ms for the mean was set against 68 for 30b2e9ac and 143 for SOFAJRaft, which are the settled means. The previous series compared it with the whole run's mean and called it missed. Like for like it is met, at 56.2; with the openings of these short sales it is 60.3.
+
+The other regions' settled write p99 is 246 to 275 for 4c733722, 50 to 283 for 30b2e9ac, 47 to 270 for d3b192b and 121 to 393 for SOFAJRaft.
+
+## Announced openings on three systems
+`stampede.yaml` cut after Frankfurt's opening, with 3 s for the phase `tokyo`, and the seeds 9400 to 9402, in this order. SOFAJRaft also had `write_delay_ms=2`, `read_delay_ms=1` and `event_loops=4`, its settings for capacity.
+Pairs are Tokyo and Frankfurt. 15,000 is the timeout, at which an unknown outcome counts.
+
+| System | Validity, steal | Write p99 | Read p99 | Answered a second in Frankfurt's opening | Unknown | CPU |
+|---|---|---|---|---|---|---|
+| 30b2e9ac | Void, 1.9% | 69.9, 15,000 | 61.0, 15,000 | 101,000 | 994,003 | 74.0 |
+| 5333fb47 | Valid, 0.7% | 52.6, 35.0 | 49.4, 33.6 | 200,000 | 0 | 83.5 |
+| SOFAJRaft | Void, 0.0% | 221, 15,000 | 216, 15,000 | 187,000 | 129,248 | 77.4 |
+| 30b2e9ac | Void, 0.1% | 53.1, 15,000 | 46.6, 15,000 | 116,000 | 842,307 | 69.1 |
+| 5333fb47 | Valid, 0.2% | 51.0, 34.3 | 49.1, 33.1 | 200,000 | 0 | 83.5 |
+| SOFAJRaft | Void, 4.4% | 180, 15,000 | 174, 15,000 | 137,000 | 629,498 | 101 |
+| 30b2e9ac | Void, 1.0% | 80.4, 15,000 | 52.8, 15,000 | 113,000 | 870,208 | 77.5 |
+| 5333fb47 | Valid, 0.3% | 49.0, 37.2 | 46.3, 35.1 | 200,000 | 0 | 84.6 |
+| SOFAJRaft | Void, 0.9% | 187, 15,000 | 181, 15,000 | 149,000 | 512,998 | 87.7 |
+
+The void runs' generators were 3 to 13 ms late. The target of 8 ms above the floor is missed by 10 and 6 ms. The worst second was 287 to 309.
+The comparison favours sunlog in Frankfurt: SOFAJRaft's leader does not leave an open sale, so it moves at the opening, where sunlog's leaves 0.3 s before and costs Tokyo's last 3 s a p99 of 264 to 293.
+
+## Failover, and a tour
+One valid run each on that machine (5333fb47, 0.1% steal). `--workload workloads/failover.yaml --rate-scale 5 --time-scale 0.45` took 60.8 CPU s per million, and its worst second was 827.
+
+| | Kill | Pause | Region killed | Neighbour paused |
+|---|---|---|---|---|
+| `write_outage_s` | 0.54, 0.34, 0.41 | 0.71, 0.58, 0.64 | 0.47, 0.38, 0.39 | 0.16, 0.02, 0.07 |
+| Target | 0.50, 0.34, 0.41 | 0.85, 0.70, 0.75 | 0.55, 0.45, 0.45 | |
+| `survivor_floor_recovery_s`; a dash if not before the next fault | 1.1, -, 1.2 | 2.1, -, 2.1 | 7.1, 1.1, 1.1 | 0, 0.4, 0 |
+
+`--workload workloads/tour.yaml --warm-up 10` had a settled write p99 of 42.0, a read p99 of 40.3 and 217 CPU s per million. `one-sale.yaml` had 39.5 and 140 on another machine, in the large state's series, so a group's limit and its reads may cost half as much again. That was not profiled.
+
+## Not measured again
+SOFAJRaft's openings took over four minutes each, three times the plan, and displaced the last single runs: `overlap.yaml`, the whole `stampede.yaml`, `surge.yaml`, the gateways, the watchers and 30,000 connections.
+The manual has those from the previous series, which precedes [the edge's last changes](edge-cost.md). The main job has no valid run at full length.
