@@ -484,6 +484,7 @@ Bugs:
 - [One suite of system tests](system-tests.md)
 - [Planted bugs](planted-bugs.md)
 - [Test failures after the redesigns](test-failures-after-the-redesigns.md)
+- [The campaigns before 0.1.0](campaign-of-0-1-0.md)
 - [The delay relay and the local cluster's JVMs](delay-relay.md)
 - [The fault workloads on 8 cores](fault-workloads.md)
 - [The history checker: one sweep with a lazy replay](history-checker.md)

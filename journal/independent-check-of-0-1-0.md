@@ -112,3 +112,19 @@ Two checks were wrong at first, and demanded more than the manual. Another model
 | A restored cluster has every result up to its index | 1,594 old ones, which the memory limit may drop | It has those of the last 960,000 entries, the manual's 2 minutes at 8,000 writes a second. No dropped one was among them |
 
 One alteration, of a missed schedule, went undetected at first. It removed a single opening; it now removes all of the rarely used events' openings, because a second entry for the same opening had probably replaced it.
+
+## The repeats after the last fixes
+
+Another model ran the unchanged audit on 10 cores, at 45,000 offered requests a second.
+
+| Commit | Seed | Recorded reads; writes | Answers a second | Result |
+|---|---|---|---|---|
+| 53f91204 | 11 | 9,460,916; 2,760,366 | 41,940 | Failed: 499 of 4,810 resends to a restored cluster were `session_expired`. Nothing else was violated |
+| fc0cbc31, with that fix | 11 | 9,504,218; 2,693,872 | 42,364 | Passed |
+AUDIT3
+
+**A third promise was broken: a restore keeps recent results.** Above 64 MiB of results, each command drops its session's results from more than three million indexes ago. A restore continues at an index above 2^51, so a client's first resend got its result and dropped all the others.
+No write ran twice, but its caller got `unknown`. The earlier runs probably stayed below 64 MiB. A restored session is sealed and cannot grow, so that trimming now skips it. Only this release seals sessions, so no old log replays differently.
+The failed run's archive was restored again with the fix: 2,070 of its 2,298 results were kept instead of 689. The others match the number that are older than the limit.
+
+The first guess was the small heap of a local cluster, but the heaps had 5 GiB. The second was [the sessions' new pages](sessions-in-pages.md), which had changed since the last passing run. The expired results' ages ruled out a limit: they began at 60,000 indexes.

@@ -128,6 +128,12 @@ class CampaignTest {
   }
 
   @Test
+  @ExpectedToFail(value = "HANG-263", withExceptions = AssertionError.class)
+  void restartedGatewayAnswersANewWriteSoonAfterALateElection() {
+    assertThat(Simulation.runSeed(319_001_910, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null).violation()).isNull();
+  }
+
+  @Test
   @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
   void feedKeepsTheRecordsThatOnlyTheirRestartedWriterStillHas() {
     assertThat(Simulation.runSeed(403_001_601).violation()).isNull();
