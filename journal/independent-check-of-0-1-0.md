@@ -121,7 +121,7 @@ Another model ran the unchanged audit on 10 cores, at 45,000 offered requests a 
 |---|---|---|---|---|
 | 53f91204 | 11 | 9,460,916; 2,760,366 | 41,940 | Failed: 499 of 4,810 resends to a restored cluster were `session_expired`. Nothing else was violated |
 | fc0cbc31, with that fix | 11 | 9,504,218; 2,693,872 | 42,364 | Passed |
-AUDIT3
+| 8385e223, the last change of the product | 12 | 9,015,332; 2,629,385 | 42,069 | Passed |
 
 **A third promise was broken: a restore keeps recent results.** Above 64 MiB of results, each command drops its session's results from more than three million indexes ago. A restore continues at an index above 2^51, so a client's first resend got its result and dropped all the others.
 No write ran twice, but its caller got `unknown`. The earlier runs probably stayed below 64 MiB. A restored session is sealed and cannot grow, so that trimming now skips it. Only this release seals sessions, so no old log replays differently.

@@ -130,7 +130,11 @@ class CampaignTest {
   @Test
   @ExpectedToFail(value = "HANG-263", withExceptions = AssertionError.class)
   void restartedGatewayAnswersANewWriteSoonAfterALateElection() {
-    assertThat(Simulation.runSeed(319_001_910, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null).violation()).isNull();
+    assertThat(
+            Simulation.runSeed(
+                    319_001_910, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null)
+                .violation())
+        .isNull();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionTableTest {
   private static final Limits LIMITS =
@@ -186,6 +187,21 @@ class SessionTableTest {
       assertThat(applyCommand(FIRST, sequence)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
     }
     assertThat(applyCommand(FIRST, 5)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-264", withExceptions = AssertionError.class)
+  void byteLimitDropsOnlyTheOldestResultsOfARestore() {
+    for (long sequence = 1; sequence <= 4; sequence++) {
+      applyCommand(FIRST, sequence);
+    }
+    table.sealThrough(lastIndex);
+    lastIndex = IndexRanges.MIN_START_INDEX;
+
+    // One dropped result makes room for this one.
+    applyCommand(new ClientId(lastIndex, 44), 1, 0, new byte[700]);
+
+    assertThat(applyCommand(FIRST, 4)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
   }
 
   @Test
