@@ -166,6 +166,16 @@ One valid run each on that machine (5333fb47, 0.1% steal). `--workload workloads
 
 `--workload workloads/tour.yaml --warm-up 10` had a settled write p99 of 42.0, a read p99 of 40.3 and 217 CPU s per million. `one-sale.yaml` had 39.5 and 140 on another machine, in the large state's series, so a group's limit and its reads may cost half as much again. That was not profiled.
 
+## Watchers
+`--secure --workload workloads/watched-sale.yaml --gateways 2 --warm-up 30`, one run each of 6463f914, with 0.1% steal.
+
+| Options | Validity | Settled write p50, p99 | Unknown | Moves | CPU | Watchers |
+|---|---|---|---|---|---|---|
+| None | Valid | 38.3, 44.4 | 0 | 0 | 176 | |
+| `--watchers 100000` | Void: generator 61 ms late | 95.4, 447 | 136,888 | 2 | 313 | All ended with the cluster's map. Delay p50 665, p99 1,632; 6.5 of 6.9 million updates were snapshots |
+
+The run without watchers had a p99 of 314 and a late generator before [the edge's changes](edge-cost.md). With watchers both targets are still missed. They share the 32 cores, and the run was not profiled.
+
 ## Not measured again
-SOFAJRaft's openings took over four minutes each, three times the plan, and displaced the last single runs: `overlap.yaml`, the whole `stampede.yaml`, `surge.yaml`, the gateways, the watchers and 30,000 connections.
+SOFAJRaft's openings took over four minutes each, three times the plan, and displaced the last single runs: `overlap.yaml`, the whole `stampede.yaml`, `surge.yaml`, the gateways' peak and faults, and 30,000 connections.
 The manual has those from the previous series, which precedes [the edge's last changes](edge-cost.md). The main job has no valid run at full length.
