@@ -7,7 +7,7 @@ All seeds were new. The machine could not run 120,000 again after each fix, so t
 |---|---|---|---|---|
 | bf46717b | Sessions in pages, the leader's queue, the replay's prefetch | 22,000 | 6,000 | 0 |
 | 49506202 | Two fixes of one condition each | 58,000 | 14,000 | 5 |
-| 8385e223 | No change of the product | 8,000 | 2,000 | 0 |
+| 8385e223 | No change of the product | 20,000 | 4,000 | 0 |
 
 None lost or reordered a write, or gave a wrong answer, and none left the fault model.
 
