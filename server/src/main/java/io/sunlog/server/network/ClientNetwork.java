@@ -135,8 +135,13 @@ public final class ClientNetwork implements AutoCloseable {
 
   /** Creates a listening channel whose connections count toward the shared cap. */
   public ServerChannel createServerChannel() {
-    ServerChannel channel =
-        Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    ServerChannel channel;
+    if (Epoll.isAvailable()) {
+      channel = new EpollServerSocketChannel();
+      channel.config().setRecvByteBufAllocator(new AcceptBatchAllocator());
+    } else {
+      channel = new NioServerSocketChannel();
+    }
     channel.pipeline().addLast(limiter);
     return channel;
   }

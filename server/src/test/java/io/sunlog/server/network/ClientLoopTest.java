@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.Closer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -150,6 +151,53 @@ class ClientLoopTest {
         readCountsAtTasks.take();
       }
       assertThat(readCountsAtTasks.take()).isEqualTo(socketCount);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void acceptsABatchOfConnectionsInEachPoll() throws Exception {
+    int socketCount = AcceptBatchAllocator.MAX_ACCEPTS_PER_POLL + 10;
+    BlockingQueue<Integer> batchSizes = new LinkedBlockingQueue<>();
+    Channel listener =
+        new ServerBootstrap()
+            .group(loop)
+            .channelFactory(network::createServerChannel)
+            .childHandler(new ChannelInboundHandlerAdapter())
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel();
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              private int acceptCount;
+
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                acceptCount++;
+                ((Channel) accepted).unsafe().closeForcibly();
+              }
+
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                batchSizes.add(acceptCount);
+                acceptCount = 0;
+              }
+            });
+    try (Closer closer = Closer.create()) {
+      // The loop connects, so that its next poll finds all connections in the accept queue.
+      loop.submit(
+              () -> {
+                for (int count = 0; count < socketCount; count++) {
+                  closer.register(new Socket()).connect(listener.localAddress());
+                }
+                return null;
+              })
+          .sync();
+
+      assertThat(batchSizes.take()).isEqualTo(AcceptBatchAllocator.MAX_ACCEPTS_PER_POLL);
+      assertThat(batchSizes.take()).isEqualTo(10);
     }
   }
 
