@@ -127,6 +127,8 @@ public final class Inventory implements StateMachine {
     Reservation hold =
         event == null ? null : event.getTable(ReservationKind.HOLD).findReservation(held.holdId());
     int remainingSeconds = hold == null ? 0 : hold.getRemainingSeconds(logTimeMillis);
+    // A transaction's events may have grown since, and need not fit in memory together.
+    events.evictEvents();
     return new Result.Held(held.holdId(), held.seats(), remainingSeconds);
   }
 

@@ -295,6 +295,9 @@ public final class ExecutionState {
       } finally {
         ScopeLocks.unlockAfterCommand(stripes, appliedIndex);
       }
+      if (pager != null && execution.disposition() != AppliedEntry.Disposition.EXECUTED) {
+        pager.evictUnits(); // Units were loaded for it, but the state machine has not run.
+      }
       nextOrdinal++;
       byte[] command = payloads[offset].command();
       timer.recordCommand(

@@ -1,0 +1,100 @@
+package io.sunlog.simulator.disk;
+
+import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.ExecutionState;
+import io.sunlog.core.execution.machine.ExecutionTimer;
+import io.sunlog.core.execution.machine.StateLoader;
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.FeedRecord;
+import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.quorum.Membership;
+import io.sunlog.core.model.support.Limits;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.Inventory;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.ForwardingFileSystem;
+import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.StateMachine;
+import java.io.IOException;
+import java.util.List;
+
+/** An inventory with its sessions and its storage, which executes entries without a replica. */
+final class PagedExecution {
+  private static final StateMachine SCOPES = new Inventory();
+
+  final MemoryFileSystem disk = new MemoryFileSystem(1);
+  final Pager pager;
+
+  /** Whether loads precede a command, as in a replica, or block it, as in an offline tool. */
+  boolean defersLoads;
+
+  /** Runs whenever a file is opened, as at the start of each load. */
+  Runnable readListener = () -> {};
+
+  private final StorageFixture storage;
+  private final AppliedState state;
+  private long sequence;
+
+  PagedExecution(long limitBytes) throws IOException {
+    StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT);
+    FileSystem observedDisk =
+        new ForwardingFileSystem(disk) {
+          @Override
+          public File openFile(String name) throws IOException {
+            readListener.run();
+            return super.openFile(name);
+          }
+        };
+    storage = new StorageFixture(observedDisk, StorageFixture.createOptions(4096), loader);
+    state = loader.createEmptyState(new Membership(List.of(new Membership.Member("a-1", "a"))));
+    pager = state.getExecutionState().getPager();
+    pager.setResidentLimit(limitBytes);
+    Payload version = Payload.ClusterVersion.getSupported(SCOPES);
+    applyEntry(LogEntry.create(1, 1, 0, version), version);
+  }
+
+  /** Gives {@code command} a new sequence. The session keeps all results. */
+  Payload.ClientCommand createWrite(Command command) {
+    return new Payload.ClientCommand(
+        new ClientId(1, 1), ++sequence, 1, CommandCodec.encodeCommand(command));
+  }
+
+  List<AppliedEntry> applyCommands(List<? extends Command> commands) throws IOException {
+    return applyWrites(commands.stream().map(this::createWrite).toList());
+  }
+
+  /** Applies {@code writes} as one entry. */
+  List<AppliedEntry> applyWrites(List<Payload.ClientCommand> writes) throws IOException {
+    CommandBatchBuilder batch = new CommandBatchBuilder();
+    writes.forEach(write -> batch.addCommand(write, SCOPES.getCommandScope(write.command())));
+    return applyEntry(
+        LogEntry.create(state.getIndex() + 1, 1, 0, batch.build(BatchOrigin.NONE), null), null);
+  }
+
+  void saveSnapshot() throws IOException {
+    storage.saveSnapshot(state.getPrefix().position(), state.captureSnapshot());
+    storage.deleteSnapshots(state.getIndex());
+  }
+
+  private List<AppliedEntry> applyEntry(LogEntry entry, Payload payload) throws IOException {
+    ExecutionState execution = state.getExecutionState();
+    execution.setDefersLoads(defersLoads);
+    while (true) {
+      FeedRecord record =
+          execution.applyEntry(entry, null, new ExecutionTimer(null), Integer.MAX_VALUE);
+      if (record != null) {
+        state.observeEntry(entry, payload);
+        return record.expandCommands();
+      }
+      for (String unit : execution.takeMissingUnits()) {
+        pager.loadUnit(unit);
+      }
+    }
+  }
+}
