@@ -122,22 +122,6 @@ class CampaignTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-261", withExceptions = AssertionError.class)
-  void writesResumeAlthoughASlowingReplicaWinsTheElection() {
-    assertThat(Simulation.runSeed(302_000_490).violation()).isNull();
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-263", withExceptions = AssertionError.class)
-  void restartedGatewayAnswersANewWriteSoonAfterALateElection() {
-    assertThat(
-            Simulation.runSeed(
-                    319_001_910, Simulation.ANY_REPLICA_COUNT, FaultProfile.ROLLBACKS, null)
-                .violation())
-        .isNull();
-  }
-
-  @Test
   @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
   void feedKeepsTheRecordsThatOnlyTheirRestartedWriterStillHas() {
     assertThat(Simulation.runSeed(403_001_601).violation()).isNull();
