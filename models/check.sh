@@ -122,6 +122,9 @@ grant-other-release   3 1 2 6 0 ONE_TERM RELEASE_OF_OTHER_GRANT      regionalRea
 grant-same-streams    3 1 1 4 0 REVERTS  REOPENED_STREAM_KEEPS_GRANT regionalReadIsFresh
 grant-running-lease   3 1 1 4 1 LEASES   LEASE_OUTLASTS_REVOCATION   regionalReadIsFresh
 grant-expiry-only     3 1 1 4 1 LEASES   EXPIRY_WITHOUT_RELEASE      regionalReadIsFresh
+grant-new-releaser    3 1 1 4 0 REPLACEMENTS RELEASE_BY_REPLACEMENT  regionalReadIsFresh
+grant-new-voter       3 1 1 4 0 REPLACEMENTS REJOIN_UNDER_GRANT      regionalReadIsFresh
+grant-new-witness     3 1 1 4 1 REPLACEMENTS NONE                    none
 grant-restarts        3 1 1 5 1 LEASES   NONE                        none
 grant-three-witnesses 5 2 1 4 1 DEFAULT  NONE                        none
 grant-several         3 1 2 6 0 ONE_TERM NONE                        none

@@ -46,6 +46,9 @@ bool renewalsExpired[GRANT_COUNT];
 byte inLaterTerm = BIT(N) - BIT(WITNESS_COUNT + GRANT_COUNT - 1);
 byte restarted, reopened;
 
+/* The witnesses that a process on another machine has replaced as voters. They continue to run. */
+byte replaced;
+
 /* Each replica's log and memory. "released" is a set of grants. */
 byte received[N], applied[N], released[N], registered[N * GRANT_COUNT];
 
@@ -161,14 +164,14 @@ end:
   :: d_step { HAS_ROOM && HAS_OPEN_GRANT && MAY_REVOKE -> logLength++; revocationIndex[OPEN] = logLength }
   /* sunlog.pml shows that term 1 commits no entry that is appended after this. */
   :: d_step {
-       IS_BEFORE_READ && !hasLaterLeader && COUNT(inLaterTerm) >= N - F ->
+       IS_BEFORE_READ && !hasLaterLeader && COUNT(inLaterTerm | replaced) >= N - F ->
        hasLaterLeader = true;
        applicableLength = logLength
      }
   od
 }
 
-/* GrantWitness.releaseGrant, for any reason and by any start. */
+/* GrantWitness.releaseGrant, for any reason and by any start on its data directory. */
 inline releaseGrant(grant) {
 #ifdef RELEASE_NEEDS_ENTRY
   released[self] = released[self] | (grantIndex[grant] <= received[self] -> BIT(grant) : 0);
@@ -345,6 +348,25 @@ inline beginRead(grant) {
 #define MAY_COPY false
 #endif
 
+/* Grantor.blocksRejoin. A replacement that has rejoined can release and vote. */
+#ifdef REPLACEMENTS
+#define IS_REPLACEABLE (IS_BEFORE_READ && grantCount > 0 && MAY_WITNESS(self))
+#else
+#define IS_REPLACEABLE false
+#endif
+#ifdef REJOIN_UNDER_GRANT
+#define MAY_REJOIN IS_REPLACEABLE
+#else
+#define MAY_REJOIN (IS_REPLACEABLE && !(HAS_OPEN_GRANT && HAS(WITNESSES(OPEN), self)))
+#endif
+
+/* Grantor.hasKeptDirectory */
+#ifdef RELEASE_BY_REPLACEMENT
+#define REPLACEMENT_RELEASES IS_REPLACEABLE
+#else
+#define REPLACEMENT_RELEASES (IS_REPLACEABLE && HAS(replaced, self))
+#endif
+
 /* Witnesses are alike, so only the holder and the next one restart. */
 #define MAY_RESTART (self < 2 && !HAS(restarted, self) && COUNT(restarted) < MAX_CRASHES)
 #ifdef RELEASE_BY_ANY_REPLICA
@@ -383,6 +405,8 @@ end:
   :: d_step { MAY_REGISTER(LAST) -> registerIntent(LAST) }
   :: d_step { MAY_RESTART -> restart(false) }
   :: d_step { MAY_RESTART -> restart(true) }
+  :: d_step { MAY_REJOIN -> replaced = replaced | BIT(self) }
+  :: d_step { REPLACEMENT_RELEASES -> sentReleases[OPEN] = sentReleases[OPEN] | BIT(self) }
   :: d_step { MAY_COPY -> copyMachine() }
   :: d_step { copied == self && !hasReverted -> revertMachine() }
   :: d_step { hasReverted && self < GRANT_COUNT -> reopened = reopened | BIT(self) }

@@ -1,25 +1,30 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.GRANT_RELEASED;
 import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request.ChangePolicy;
+import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What the loss of a grant's witnesses may cost its writes, on default settings. */
@@ -115,5 +120,73 @@ class WitnessFailureTest extends GrantScenario {
 
     awaitOk(sale);
     healAndCheckHistory();
+  }
+
+  enum Replacement {
+    EMPTY,
+    COPY,
+    OLD_VOLUME
+  }
+
+  /** To the other six, the frozen witnesses equal three that answer reads behind a partition. */
+  @ParameterizedTest
+  @EnumSource
+  void replacementOfAnUnreachableWitnessEndsNoGrant(Replacement replacement) {
+    startClusterWithGrant();
+    SimulatedReplica witness = getReplica(DISTANT_WITNESS);
+    MemoryFileSystem oldVolume = witness.copyDisk();
+    cluster.runFor(ofSeconds(3));
+    network.isolateReplicas(HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    applyToReplicas(SimulatedReplica::freezeMachine, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    switch (replacement) {
+      case EMPTY -> witness.wipeDisk();
+      case COPY -> witness.restoreFiles(witness.copyDisk());
+      case OLD_VOLUME -> witness.rollBackDisk(oldVolume);
+    }
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+
+    // A second start would be verified if the first had rejoined.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      witness.restartProcess();
+      Call sale = submitOrder(TOKYO_1, SEAT);
+      cluster.runFor(ofSeconds(6));
+      assertThat(sale.isOk()).isFalse();
+    }
+
+    assertThat(getEvents(REJOINED)).isEmpty();
+    getReplica(HOLDER).resumeProcess();
+    assertWritesResume(TOKYO_1, DISTANT_WITNESS);
+    healAndCheckHistory();
+  }
+
+  @Test
+  void restartedWitnessEndsGrantAlthoughTooFewPeersVerifyItsDisk() {
+    startClusterWithGrant();
+    applyToReplicas(SimulatedReplica::losePower, HOLDER, NEIGHBOR, DISTANT_WITNESS, LONDON_2);
+    Call sale = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(1));
+
+    getReplica(DISTANT_WITNESS).startProcess();
+
+    assertThat(awaitOk(sale).getLatency()).isLessThan(ofSeconds(3));
+    healAndCheckHistory();
+  }
+
+  @Test
+  void recoveryEndsAGrantWhoseWitnessesHaveAllLostTheirDisks() {
+    startClusterWithGrant();
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::losePower, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    applyToReplicas(SimulatedReplica::wipeDisk, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    applyToReplicas(SimulatedReplica::startProcess, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    cluster.runFor(ofSeconds(3));
+
+    getReplica(TOKYO_1).restartProcess();
+    cluster.runFor(ofSeconds(3));
+    awaitOk(cluster.submitRequest(TOKYO_1, prepareRecovery(TOKYO_1, new Recover(true))));
+
+    assertWritesResume(getAllReplicas());
+    assertThat(readSeat(HOLDER, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 }

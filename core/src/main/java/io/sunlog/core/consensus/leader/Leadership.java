@@ -331,7 +331,8 @@ final class Leadership {
                 heartbeat ->
                     heartbeat.voterState() == VoterState.REJOIN_REQUIRED
                         || heartbeat.voterState() == VoterState.UNVERIFIED)
-        && replicator.isReceivingLog(peer);
+        && replicator.isReceivingLog(peer)
+        && !grantor.blocksRejoin(peer);
   }
 
   private boolean isBacklogFull() {

@@ -13,6 +13,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.peer.PeerView;
 import io.sunlog.core.tuning.GrantRequest;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.OpenGrant;
@@ -213,17 +214,46 @@ public final class Grantor {
     return findGrant(replicator.getTerm(), grant.getIndex()) != null;
   }
 
-  /** A later start of a witness releases a grant too, as the one that it names has ended. */
+  /**
+   * Returns whether an open grant names another start of {@code replica}, which must then not
+   * rejoin. As a voter it could release that grant, or end its term, while that start confirms it.
+   */
+  public boolean blocksRejoin(int replica) {
+    return getGrants().stream()
+        .anyMatch(
+            grant ->
+                ReplicaSets.contains(grant.getWitnesses(), replica)
+                    && grant.getBootId(replica) != local.peers().getBootId(replica));
+  }
+
+  /** A later start of a witness releases a grant only if the one that it names has ended. */
   public void handleRelease(int sender, Message.Release release) {
     for (long index : release.grants()) {
       Grant grant = findGrant(release.term(), index);
-      if (grant != null && ReplicaSets.contains(grant.getWitnesses(), sender)) {
+      if (grant != null
+          && ReplicaSets.contains(grant.getWitnesses(), sender)
+          && (grant.getBootId(sender) == local.peers().getBootId(sender)
+              || hasKeptDirectory(sender))) {
         if (!isRevoking(grant)) {
           sinceUnrequestedRelease[sender].restart();
         }
         advanceRevocation(grant, ReplicaSets.of(sender));
       }
     }
+  }
+
+  /**
+   * Returns whether the present start of {@code peer} has the data directory of its earlier ones,
+   * whose lock shows that they have ended. A new, old or copied one may be on another machine.
+   */
+  private boolean hasKeptDirectory(int peer) {
+    PeerView peers = local.peers();
+    return peers.isConnectedVoter(peer)
+        || (peers.hasConfirmedStart(peer, peers.getBootId(peer))
+            && peers.hasReliableDisk(peer)
+            && peers.isConnected(
+                peer,
+                heartbeat -> !local.metadata().getPeerWatermark(peer).isAfter(heartbeat.mark())));
   }
 
   /** Activates grants, revokes those of failed holders, and repeats the requests for releases. */

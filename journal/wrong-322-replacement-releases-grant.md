@@ -1,0 +1,30 @@
+# WRONG-322: an empty replacement released a grant whose witnesses still answered
+
+A tester (a model) found it on nine real processes. Frankfurt and London were cut off with an open grant, and the operator replaced the unreachable `london-1` by an empty process on the leader's side.
+The leader revoked the grant and sold a seat, and Frankfurt read it as free, 10 times of 10.
+
+**Cause.** Any other start of a witness released its grant, "as the one that it names has ended". Only a data directory's lock shows that, and only for a start on that directory.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse the release of a flagged or copied disk, as the tester proposed | Not enough. The replacement rejoins within a second, and is then neither. As a voter it could also complete an election quorum, and so end the grant's term without any of its witnesses. The model shows that (`REJOIN_UNDER_GRANT`) |
+| Only the named start releases | Three restarted witnesses would block their events until an election, which a working leader prevents |
+| Only a voter's later start releases | With four replicas down and one witness back, too few peers verify it, and its rejoin waits for the release. It would never end |
+| **Chosen:** a later start releases if it is a voter, or if its disk is reliable and its mark is not behind the leader's record; and no replica rejoins while an open grant names another start of it | Below |
+
+The rule for rejoins makes "voter" sufficient: a directory that became a voter after the grant was verified, and a copy needs the replies of all peers for that, so the other witnesses have seen its boot id and released.
+Both rules are the leader's, so no message changed.
+
+## Cost
+
+With at most two failures another witness releases at once, and a rejoin waits for nothing more. If all three witnesses lose their disks, or one returns damaged while two stay down, nothing distinguishes that from the partition above.
+Writes to their events then wait, where they used to continue, and the replacements stay learners. The way out is a returning witness, or a restart of the leader and `sunlog recover`, in which the operator vouches that the old processes have ended.
+
+Two cases are not covered. `recover` beside three replaced processes that still run lets those answer regional reads. So does a block-level clone of a running witness that is newer than the leader's last contact with it: no replica can tell that from a restart.
+
+## Tests
+
+`WitnessFailureTest.replacementOfAnUnreachableWitnessEndsNoGrant` has an empty, a copied and an old directory, and all three fail without the fix.
+Two further tests there cover the unverified restart and the recovery. The models `grant-new-*` have the replacement and each missing rule.
