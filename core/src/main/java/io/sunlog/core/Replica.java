@@ -197,11 +197,12 @@ public final class Replica {
     snapshotter = new Snapshotter(context, local, executionWriter, applier, snapshot);
     uploader = new Uploader(context, local, applier, snapshotter);
     downloader = new Downloader(context);
-    snapshotReceiver = new SnapshotReceiver(context, local, revertDetector, loader, downloader);
-    unitRepairer = new UnitRepairer(context, local, applier, downloader);
+    snapshotReceiver =
+        new SnapshotReceiver(context, local, revertDetector, applier, loader, downloader);
     follower = new Follower(context, local, log, terms, recovery, revertDetector, applier);
 
     catchUp = new CatchUp(context, local, follower, snapshotReceiver, downloader);
+    unitRepairer = new UnitRepairer(context, local, applier, snapshotter, catchUp, downloader);
     logTails = new LogTailExchange(context, local, recovery, follower, catchUp);
     LoadMeter loadMeter = new LoadMeter(context);
     tuner = new Tuner(context, local, applier, loadMeter, controller);
@@ -262,8 +263,7 @@ public final class Replica {
             new GatewayIntake(context, loadMeter, scopeMeter),
             downloader,
             uploader.getBuffers());
-    offerGate =
-        new SnapshotOfferGate(context, local, follower, revertDetector, applier::getAppliedIndex);
+    offerGate = new SnapshotOfferGate(context, local, follower, revertDetector, applier);
     feedHistory =
         new FeedHistory(
             context,

@@ -174,6 +174,7 @@ final class EventStore {
 
   /** Captures all events, and visits only those that have changed since the stored snapshot. */
   synchronized Snapshot captureSnapshot(long appliedIndex) {
+    rewriteDamagedEvents();
     captureCount++;
     List<InventoryCapture.Change> changes = new ArrayList<>(changedSlots.size());
     for (EventSlot slot : changedSlots.values()) {
@@ -501,6 +502,9 @@ final class EventStore {
   private void recordDamage(String eventId) {
     damagedIds.add(eventId);
     hasDamage = true;
+    if (residentEvents.findEvent(eventId) != null) {
+      requestRepairSnapshot();
+    }
   }
 
   private synchronized void rewriteDamagedEvents() {
@@ -591,6 +595,10 @@ final class EventStore {
   private void finishRepair(String eventId) {
     damagedIds.remove(eventId);
     hasDamage = !damagedIds.isEmpty();
+    requestRepairSnapshot();
+  }
+
+  private void requestRepairSnapshot() {
     repairCaptureCount = captureCount;
     snapshotNeeded = true;
   }

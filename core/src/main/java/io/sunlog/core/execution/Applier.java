@@ -26,6 +26,7 @@ import io.sunlog.core.model.request.ResultSink;
 import io.sunlog.core.model.support.ByteCounter;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.DiskView;
 import io.sunlog.core.state.durable.ExecutionWriter;
 import io.sunlog.core.state.durable.FeedWriter;
 import io.sunlog.core.state.durable.LogView;
@@ -91,6 +92,13 @@ public final class Applier {
       ExecutionTimer timer = queue.getTimer();
       long startNanos = timer.readNanos();
       executor.getState().setDefersLoads(!finishing);
+      while (isInterrupted() && entries.get(appliedCount).getLastIndex() <= executor.getIndex()) {
+        // A snapshot has replaced the state while the entry waited for a damaged unit.
+        publishedCount = ++appliedCount;
+        if (!isInterrupted()) {
+          return;
+        }
+      }
       while (isInterrupted() && resultBytesSinceSuspension < MAX_RESULT_BYTES) {
         LogEntry entry = entries.get(appliedCount);
         FeedRecord record =
@@ -157,6 +165,7 @@ public final class Applier {
 
   private final ReplicaContext context;
   private final LogView log;
+  private final DiskView disk;
   private final FeedWriter feed;
   private final ExecutionWriter writer;
   private final Listener listener;
@@ -202,6 +211,7 @@ public final class Applier {
       Listener listener) {
     this.context = context;
     this.log = local.log();
+    this.disk = local.disk();
     this.feed = local.disk().getFeed();
     this.writer = writer;
     this.state = state;
@@ -261,6 +271,14 @@ public final class Applier {
   /** Returns the last entry that is applied before any work that is queued now. */
   public LogPosition getQueuedPosition() {
     return queuedPosition;
+  }
+
+  /**
+   * Returns the last index that needs no peer's snapshot: the commit index, or the applied index if
+   * the next entry has waited for a damaged unit until the disk counts as stalled.
+   */
+  public long getApplicableIndex() {
+    return isBlockedByDamage() && disk.isStalled() ? state.getIndex() : log.getCommitIndex();
   }
 
   public OperatorState getOperatorState() {
@@ -400,20 +418,21 @@ public final class Applier {
   public void pollBackgroundWork() {
     queue.pollTasks();
     Runnable action = deferredAction;
-    if (action != null && !queue.isSuspended()) {
+    if (action != null && (!queue.isSuspended() || isBlockedByDamage())) {
       deferredAction = null;
       runAfterQueuedWork(action);
     }
   }
 
   /**
-   * Runs {@code action} once the queued work is done: now, or in a later {@link
-   * #pollBackgroundWork} if large results must wait for the feed. No entry is queued meanwhile.
+   * Runs {@code action} once the queued work is done or blocked by damage: now, or in a later
+   * {@link #pollBackgroundWork} if large results must wait for the feed. No entry is queued
+   * meanwhile.
    */
   public void runAfterQueuedWork(Runnable action) {
     checkInvariant(deferredAction == null, "another action awaits the queued work");
     runUntilSuspension();
-    if (queue.isSuspended()) {
+    if (queue.isSuspended() && !isBlockedByDamage()) {
       deferredAction = action;
     } else {
       action.run();
@@ -446,26 +465,43 @@ public final class Applier {
 
   /**
    * Replaces the state with that of a snapshot, unless that would move it backwards. Call it
-   * through {@link #runAfterQueuedWork}, which bounds the queued entries' results.
+   * through {@link #runAfterQueuedWork}, which bounds the queued entries' results. Work that is
+   * blocked by damage continues on the new state, without the entries that the snapshot covers.
    */
   public void installState(AppliedState installed) {
-    finishQueuedWork();
+    boolean blocked = isBlockedByDamage();
+    if (!blocked) {
+      finishQueuedWork();
+    }
     if (installed.getIndex() > state.getIndex()) {
       LogPrefix prefix = installed.getPrefix();
+      if (blocked) {
+        // No task runs during the suspension.
+        queue.awaitStartedTasks();
+        executor.installState(installed.getExecutionState(), prefix);
+        loads.cancelEntryLoad();
+      } else {
+        queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
+      }
       writer.acceptSnapshot(prefix);
       state = installed;
       loads.setPager(installed.getExecutionState().getPager());
-      queuedPosition = prefix.position();
+      if (!blocked || installed.getIndex() > queuedPosition.index()) {
+        queuedPosition = prefix.position();
+      }
       memoryUse = state.getExecutionState().measureMemoryUse();
       timetable = state.getExecutionState().getTimetable();
       setOperatorState(state.getExecutionState().getOperatorState());
-      queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
     }
   }
 
   /** Queues {@code task}, which gets the state that is current when it runs. */
   void addTask(Consumer<ExecutionState> task) {
     queue.addTask(_ -> task.accept(executor.getState()));
+  }
+
+  private boolean isBlockedByDamage() {
+    return !loads.getFailedEntryUnits().isEmpty();
   }
 
   private long getQueueLimit() {

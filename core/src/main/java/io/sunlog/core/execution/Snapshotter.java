@@ -189,12 +189,11 @@ public final class Snapshotter {
             Stream.concat(keptIndexes, pagedIndexes).collect(Collectors.toUnmodifiableSet())));
   }
 
+  /** Without a new entry, the snapshot replaces the latest one, which may refer to damage. */
   private boolean isNeededByPager() {
     Pager pager = applier.getLoads().getPager();
     return pager != null
         && pager.needsSnapshot()
-        && applier.getAppliedIndex()
-            > (checkpoints.isEmpty() ? 0 : checkpoints.getLast().getIndex())
         && sinceSnapshot.hasElapsed(MIN_PAGER_INTERVAL_NANOS);
   }
 
@@ -219,6 +218,16 @@ public final class Snapshotter {
   private void addCheckpoint(Checkpoint checkpoint) {
     if (checkpoints.isEmpty() || checkpoint.getIndex() > checkpoints.getLast().getIndex()) {
       checkpoints.add(checkpoint);
+    } else if (checkpoint.getIndex() == checkpoints.getLast().getIndex()) {
+      // Storage now serves only this descriptor, whose size may differ.
+      Checkpoint replaced = checkpoints.removeLast();
+      checkpoints.add(
+          new Checkpoint(
+              checkpoint.snapshot(),
+              replaced.appliedBytes(),
+              replaced.lastEntryDigest() == null
+                  ? checkpoint.lastEntryDigest()
+                  : replaced.lastEntryDigest()));
     }
   }
 

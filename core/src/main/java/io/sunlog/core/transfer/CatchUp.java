@@ -36,6 +36,9 @@ public final class CatchUp {
   private int source = Membership.NO_REPLICA;
   private int failedSources = ReplicaSets.EMPTY;
 
+  /** The peer that has been asked for a snapshot to replace a damaged state. */
+  private int replacementSource = Membership.NO_REPLICA;
+
   /** Null until the present source has offered a snapshot, and again after its install. */
   private ReplicaContext.@Nullable Stopwatch sinceFirstOffer;
 
@@ -133,6 +136,23 @@ public final class CatchUp {
     }
   }
 
+  /** Asks one of {@code peers} for a snapshot from {@code minIndex} on, which the log may have. */
+  void requestSnapshot(int peers, long minIndex) {
+    if (isReceivingSnapshot()) {
+      return;
+    }
+    if ((peers & ~failedSources) == ReplicaSets.EMPTY) {
+      failedSources = ReplicaSets.EMPTY;
+    }
+    replacementSource = findSource(peer -> ReplicaSets.contains(peers, peer));
+    if (replacementSource != Membership.NO_REPLICA) {
+      // No log has index 0, so the answer is an offer.
+      context.sendMessage(
+          replacementSource,
+          new Message.Fetch(new TransferObject.CommittedLog(0), 0, 1, 1, minIndex));
+    }
+  }
+
   /** Ends a transfer of entries that the leader has begun to send itself. */
   public void observeAppend(Message.Append append) {
     if (logReceiver != null
@@ -143,7 +163,15 @@ public final class CatchUp {
   }
 
   public void handleOffer(int sender, TransferObject.SnapshotFile offer) {
-    if (sender == source && logReceiver != null) {
+    boolean replacesState =
+        sender == replacementSource
+            && !isReceivingSnapshot()
+            && snapshotReceiver.isUseful(offer.snapshot());
+    if (replacesState) {
+      replacementSource = Membership.NO_REPLICA;
+      switchSource(sender);
+    }
+    if (replacesState || (sender == source && logReceiver != null)) {
       startTransfer();
       snapshotReceiver.startTransfer(source, offer);
       sinceFirstOffer = Objects.requireNonNullElseGet(sinceFirstOffer, context::startStopwatch);
@@ -168,7 +196,7 @@ public final class CatchUp {
     if (source == Membership.NO_REPLICA) {
       return;
     }
-    if (isLeader()) {
+    if (isLeader() && !snapshotReceiver.isReplacingDamage()) {
       switchSource(Membership.NO_REPLICA);
     } else if (snapshotReceiver.getDownload() != null) {
       periodBytes += snapshotReceiver.writeChunks(getPriority());
@@ -179,6 +207,10 @@ public final class CatchUp {
       snapshotInstalled = true;
       sinceFirstOffer = null;
     }
+  }
+
+  private boolean isReceivingSnapshot() {
+    return snapshotReceiver.getDownload() != null || snapshotReceiver.isInstalling();
   }
 
   private Download.Priority getPriority() {

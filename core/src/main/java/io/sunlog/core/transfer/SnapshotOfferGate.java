@@ -1,6 +1,7 @@
 package io.sunlog.core.transfer;
 
 import io.sunlog.core.consensus.replication.Follower;
+import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -12,11 +13,10 @@ import io.sunlog.core.state.durable.LogView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defers a snapshot offer until the log's committed entries are in the change feed. The install
+ * Defers a snapshot offer until the log's applicable entries are in the change feed. The install
  * discards the log, which may be one of an entry's few copies.
  */
 public final class SnapshotOfferGate {
@@ -24,7 +24,7 @@ public final class SnapshotOfferGate {
   private final LocalState local;
   private final Follower follower;
   private final RevertDetector revertDetector;
-  private final LongSupplier appliedIndex;
+  private final Applier applier;
 
   /** For each peer, a committed position from its last heartbeat reply. */
   private final LogPosition[] termEnds;
@@ -42,13 +42,13 @@ public final class SnapshotOfferGate {
       LocalState local,
       Follower follower,
       RevertDetector revertDetector,
-      LongSupplier appliedIndex) {
+      Applier applier) {
     this.context = context;
     sinceRequest = context.createStopwatch();
     this.local = local;
     this.follower = follower;
     this.revertDetector = revertDetector;
-    this.appliedIndex = appliedIndex;
+    this.applier = applier;
     termEnds = new LogPosition[local.metadata().getReplicaCount()];
     Arrays.fill(termEnds, LogPosition.ORIGIN);
   }
@@ -72,11 +72,10 @@ public final class SnapshotOfferGate {
   }
 
   public void flush() {
-    long commitIndex = local.log().getCommitIndex();
     if (pendingHandler != null
         && !isAwaitingTermEnds()
-        && appliedIndex.getAsLong() >= commitIndex
-        && local.disk().getFeed().isWrittenThrough(commitIndex)) {
+        && applier.getAppliedIndex() >= applier.getApplicableIndex()
+        && local.disk().getFeed().isWrittenThrough(applier.getApplicableIndex())) {
       Runnable handler = pendingHandler;
       pendingHandler = null;
       if (revertDetector.admitSnapshot(pendingSnapshot)) {

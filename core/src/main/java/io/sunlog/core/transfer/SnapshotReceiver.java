@@ -1,5 +1,6 @@
 package io.sunlog.core.transfer;
 
+import io.sunlog.core.execution.Applier;
 import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.model.disk.DiskEvent;
@@ -46,6 +47,7 @@ public final class SnapshotReceiver {
   private final ReplicaContext context;
   private final LocalState local;
   private final RevertDetector revertDetector;
+  private final Applier applier;
   private final StateLoader loader;
   private final Downloader downloader;
   private @Nullable Transfer transfer;
@@ -56,16 +58,20 @@ public final class SnapshotReceiver {
       ReplicaContext context,
       LocalState local,
       RevertDetector revertDetector,
+      Applier applier,
       StateLoader loader,
       Downloader downloader) {
     this.context = context;
     this.local = local;
     this.revertDetector = revertDetector;
+    this.applier = applier;
     this.loader = loader;
     this.downloader = downloader;
   }
 
-  /** Does nothing if the log is already committed through the snapshot of {@code offer}. */
+  /**
+   * Does nothing if the log already has applicable entries through the snapshot of {@code offer}.
+   */
   void startTransfer(int source, TransferObject.SnapshotFile offer) {
     if (isUseful(offer.snapshot())) {
       context.reportEvent(
@@ -86,6 +92,13 @@ public final class SnapshotReceiver {
   /** Returns null unless a snapshot that is still useful is being fetched. */
   @Nullable Download getDownload() {
     return transfer != null && isUseful(transfer.offer.snapshot()) ? transfer.file : null;
+  }
+
+  /** Returns whether the transfer is of a snapshot that only replaces a damaged state. */
+  boolean isReplacingDamage() {
+    return transfer != null
+        && isUseful(transfer.offer.snapshot())
+        && transfer.offer.snapshot().position().index() <= local.log().getCommitIndex();
   }
 
   boolean isInstalling() {
@@ -164,7 +177,7 @@ public final class SnapshotReceiver {
     local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
   }
 
-  private boolean isUseful(SnapshotDescriptor snapshot) {
-    return snapshot.position().index() > local.log().getCommitIndex();
+  boolean isUseful(SnapshotDescriptor snapshot) {
+    return snapshot.position().index() > applier.getApplicableIndex();
   }
 }

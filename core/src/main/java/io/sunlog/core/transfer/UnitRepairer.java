@@ -1,6 +1,7 @@
 package io.sunlog.core.transfer;
 
 import io.sunlog.core.execution.Applier;
+import io.sunlog.core.execution.Snapshotter;
 import io.sunlog.core.execution.StateLoads;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the damaged units of a paged state from peers, one at a time. A unit's checksum names its
- * version, so any peer that stores those bytes will do.
+ * version, so any peer that stores those bytes will do. If none does, a snapshot brings the stored
+ * version up to date, or a peer's snapshot replaces a state that cannot apply its next entry.
  */
 public final class UnitRepairer {
   /** One unit's round of the connected peers. */
@@ -35,8 +37,8 @@ public final class UnitRepairer {
     int source = Membership.NO_REPLICA;
     int triedSources = ReplicaSets.EMPTY;
 
-    /** Whether a peer lacks the unit, but has applied more than this replica. */
-    boolean superseded;
+    /** The set of the peers that lack the unit, but have applied more than this replica. */
+    int supersedingSources = ReplicaSets.EMPTY;
 
     Repair(Pager pager, StoredUnit unit) {
       this.pager = pager;
@@ -48,17 +50,26 @@ public final class UnitRepairer {
   private final LocalState local;
   private final Applier applier;
   private final StateLoads loads;
+  private final Snapshotter snapshotter;
+  private final CatchUp catchUp;
   private final Downloader downloader;
   private final ReplicaContext.Stopwatch sinceFailedRound;
   private @Nullable Repair repair;
   private int roundCount;
 
   public UnitRepairer(
-      ReplicaContext context, LocalState local, Applier applier, Downloader downloader) {
+      ReplicaContext context,
+      LocalState local,
+      Applier applier,
+      Snapshotter snapshotter,
+      CatchUp catchUp,
+      Downloader downloader) {
     this.context = context;
     this.local = local;
     this.applier = applier;
     loads = applier.getLoads();
+    this.snapshotter = snapshotter;
+    this.catchUp = catchUp;
     this.downloader = downloader;
     sinceFailedRound = context.createStopwatch();
   }
@@ -84,7 +95,9 @@ public final class UnitRepairer {
           new DiskRequest.RepairUnit(repair.pager, repair.unit, repair.chunks));
     } else if (download.hasFailed()) {
       Message.Refusal refusal = download.getRefusal();
-      repair.superseded |= refusal != null && refusal.appliedIndex() > applier.getAppliedIndex();
+      if (refusal != null && refusal.appliedIndex() > applier.getAppliedIndex()) {
+        repair.supersedingSources |= ReplicaSets.of(repair.source);
+      }
       switchSource(repair);
     }
   }
@@ -145,9 +158,12 @@ public final class UnitRepairer {
     }
     repair = null;
     sinceFailedRound.restart();
-    // The peers have only later versions, to which this replica can never get by applying entries.
-    if (current.superseded && blocksEntry(current.unit) && local.disk().isStalled()) {
-      context.submitDiskRequest(new DiskRequest.RejectSnapshot(current.pager, current.unit.name()));
+    if (!blocksEntry(current.unit)) {
+      // The peers that have refused now store the present version. This makes it the requested one.
+      snapshotter.requestSnapshot();
+    } else if (applier.getApplicableIndex() == applier.getAppliedIndex()) {
+      // The peers have only later versions, to which this replica cannot get by applying entries.
+      catchUp.requestSnapshot(current.supersedingSources, applier.getAppliedIndex() + 1);
     }
   }
 }

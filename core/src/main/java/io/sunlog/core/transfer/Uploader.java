@@ -141,7 +141,11 @@ public final class Uploader {
     long fromIndex = fetch.offset();
     long throughIndex = Math.min(fromIndex + fetch.length() - 1, getAvailableIndex());
     SnapshotDescriptor snapshot = snapshotter.getLatestSnapshot();
-    if (snapshot != null
+    if (fromIndex == 0
+        && (snapshot == null || snapshot.position().index() < fetch.neededOffset())) {
+      // The peer replaces a damaged state, and repeats its fetch.
+      snapshotter.requestSnapshot();
+    } else if (snapshot != null
         && (fromIndex <= local.log().getBase().index()
             || (fromIndex == initialIndex && snapshotter.isSmallerThanLogAfter(fromIndex - 1)))) {
       retainSnapshot(peer, snapshot);

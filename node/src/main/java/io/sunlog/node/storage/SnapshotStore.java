@@ -162,6 +162,7 @@ final class SnapshotStore implements Closeable {
     SnapshotContent stored = publishManifest(saved.getManifest());
     if (content instanceof PagedSnapshot paged) {
       paged.markSaved(stored.getRange());
+      replacedManifests.removeIf(manifest -> manifest.getPosition().index() == position.index());
     }
     // A state that was captured before an install has been replaced, and so have its parts.
     if (position.index() >= storedParts.getManifest().getPosition().index()) {

@@ -312,7 +312,6 @@ public final class Storage implements Closeable {
             events.accept(new DiskEvent.ChunkRead(read, readChunk(read)));
         case DiskRequest.LoadUnits load -> events.accept(UnitRequests.loadUnits(load));
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
-        case DiskRequest.RejectSnapshot reject -> UnitRequests.rejectSnapshot(reject, snapshots);
         case DiskRequest.DigestSnapshot digest ->
             events.accept(UnitRequests.digestSnapshot(digest, snapshots));
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));

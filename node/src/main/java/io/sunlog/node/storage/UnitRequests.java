@@ -64,16 +64,4 @@ final class UnitRequests {
       throw new IOException(e.getMessage() + "; a restart verifies the whole state", e);
     }
   }
-
-  /** Throws, and so stops the replica, unless the unit has become readable. */
-  static void rejectSnapshot(DiskRequest.RejectSnapshot request, SnapshotStore snapshots)
-      throws IOException {
-    try {
-      request.pager().loadUnit(request.unit());
-    } catch (IOException e) {
-      snapshots.requireFullVerification();
-      throw new IOException(
-          e.getMessage() + "; no peer has that version, so a restart fetches the whole state", e);
-    }
-  }
 }

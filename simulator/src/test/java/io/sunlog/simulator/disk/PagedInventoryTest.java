@@ -618,26 +618,6 @@ class PagedInventoryTest implements SnapshotReader {
     assertThat(fixture.recovered.snapshot()).isNull();
   }
 
-  @Test
-  void rejectedSnapshotIsDamageAtEveryLaterStart() throws IOException {
-    startReplica(disk);
-    fillEvents(30);
-    saveSnapshot();
-    disk.flipBit(FIRST_DATA_FILE, 5000, 0);
-    restartReplica();
-    assertThat(fixture.recovered.damage()).isNull();
-    assertThat(countFailingQueries()).isPositive();
-    var request = new DiskRequest.RejectSnapshot(pager, pager.listDamagedUnits().getFirst().name());
-
-    assertThatThrownBy(() -> fixture.execute(request)).hasMessageContaining("no peer has");
-
-    for (int start = 0; start < 2; start++) {
-      restartReplica();
-      assertThat(fixture.recovered.damage()).contains(FIRST_DATA_FILE + " is corrupt");
-      assertThat(fixture.recovered.snapshot()).isNull();
-    }
-  }
-
   /** HANG-180: each start repeated the digest, which met the same damage. */
   @Test
   void damageThatFailsADigestIsReportedByTheNextStart() throws IOException {

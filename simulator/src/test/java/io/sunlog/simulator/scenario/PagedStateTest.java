@@ -6,6 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.core.model.disk.DiskRequest;
@@ -22,9 +23,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that are on disk: their loads, their repair and their budget. */
 class PagedStateTest extends Scenario {
@@ -143,21 +148,84 @@ class PagedStateTest extends Scenario {
     assertThat(getEvents(ProtocolEvent.SNAPSHOT_INSTALLED)).isEmpty();
   }
 
+  /** CRASH-357: the replica stopped, and discarded its log at the next start. */
+  @ParameterizedTest
+  @ValueSource(ints = {LONDON_1, TOKYO_1})
+  void peersSnapshotReplacesTheStateIfThePeersHaveOnlyALaterVersion(int damaged) {
+    startWithOldEvent();
+    corruptOldEvent(damaged);
+    network.dropMessages(fetches(StateUnit.class));
+    awaitOk(submitWrite(TOKYO_2, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
+    saveSnapshots(TOKYO_2);
+
+    network.releaseAllRules();
+
+    assertThat(cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED).replica()).isEqualTo(damaged);
+    assertThat(awaitSeatState(submitOldRead(damaged))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+    assertThat(getReplica(damaged).getStopReason()).isNull();
+    healAndCheckHistory();
+  }
+
+  /** A start queues all committed entries, so the snapshot ends among them. */
   @Test
-  void replicaIsRebuiltIfThePeersHaveOnlyALaterVersion() {
+  void queuedEntriesAfterTheReplacingSnapshotAreApplied() {
     startWithOldEvent();
     corruptOldEvent(LONDON_1);
     network.dropMessages(fetches(StateUnit.class));
     awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
-    saveSnapshots();
-    assertThat(getReplica(LONDON_1).isRunning()).isTrue();
+    appendUntilSaved(getReplicasExcept(LONDON_1).length);
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    getReplica(LONDON_1).restartProcess();
 
     network.releaseAllRules();
-    cluster.awaitCondition("the stop", () -> !getReplica(LONDON_1).isRunning());
+    cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED);
 
-    assertThat(getReplica(LONDON_1).getStopReason()).contains("no peer has that version");
+    assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SeatState.SEAT_STATE_SOLD);
     healAndCheckHistory();
-    assertThat(awaitSeatState(submitOldRead(LONDON_1))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+  }
+
+  /** CRASH-357: the replica asked for the version of its own snapshot, which no peer stored. */
+  @Test
+  void damagedEventThatHasChangedIsRepairedWithoutANewEntry() {
+    int damaged = startWithDamageInAChangedEvent();
+
+    assertThat(awaitSeatState(submitOldRead(damaged))).isEqualTo(SeatState.SEAT_STATE_SOLD);
+
+    assertThat(getEvents(ProtocolEvent.SNAPSHOT_INSTALLED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  /** The write changes nothing, so the peers have no other reason for a later snapshot. */
+  @Test
+  void peerSavesASnapshotForAReplicaThatARejectedWriteBlocks() {
+    int damaged = startWithDamageInAChangedEvent();
+
+    submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "bob", 1));
+
+    assertThat(cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED).replica()).isEqualTo(damaged);
+    healAndCheckHistory();
+  }
+
+  /** HANG-364: only a snapshot at a later index could replace the damaged bytes. */
+  @Test
+  void repairIsSavedWithoutANewEntry() {
+    startWithOldEvent();
+    long appliedIndex = cluster.getStatus(LONDON_1).appliedIndex();
+
+    for (int round = 0; round < 2; round++) {
+      getReplica(LONDON_1).evictState();
+      corruptOldEvent(LONDON_1);
+      awaitOk(submitOldRead(LONDON_1));
+      cluster.runFor(ofSeconds(1));
+
+      assertThat(getReplica(LONDON_1).getFileSystem().hasCorruptedFile("snapshot")).isFalse();
+    }
+    assertThat(cluster.getStatus(LONDON_1).appliedIndex()).isEqualTo(appliedIndex);
+    int savedCount = getEvents(ProtocolEvent.SNAPSHOT_SAVED).size();
+    cluster.runFor(ofSeconds(3));
+    assertThat(getEvents(ProtocolEvent.SNAPSHOT_SAVED)).hasSize(savedCount);
+    healAndCheckHistory();
   }
 
   @Test
@@ -287,12 +355,47 @@ class PagedStateTest extends Scenario {
     cluster.getReplicas().forEach(replica -> replica.evictState());
   }
 
+  /** Returns the damaged replica, which alone stores the version before the event's last change. */
+  private int startWithDamageInAChangedEvent() {
+    startWithOldEvent();
+    // The pages of the orders stay unchanged.
+    Request.Builder block = Request.newBuilder();
+    block.getBlockSeatsBuilder().setEventId(OLD_EVENT_ID).addSeats(99);
+    awaitOk(submitWrite(TOKYO_1, block.build()));
+    Set<Integer> saved = appendUntilSaved(REPLICA_COUNT - 1);
+    int damaged = IntStream.range(0, REPLICA_COUNT).filter(peer -> !saved.contains(peer)).sum();
+    assertThat(saved).hasSize(REPLICA_COUNT - 1);
+    getReplica(damaged).evictState();
+    corruptOldEvent(damaged);
+    return damaged;
+  }
+
+  /**
+   * Appends records until {@code replicaCount} replicas have saved a snapshot, and returns those.
+   */
+  private Set<Integer> appendUntilSaved(int replicaCount) {
+    int earlierCount = getEvents(ProtocolEvent.SNAPSHOT_SAVED).size();
+    Set<Integer> saved = new HashSet<>();
+    while (saved.size() < replicaCount) {
+      Request.Builder append = Request.newBuilder();
+      append.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[200]));
+      awaitOk(submitWrite(TOKYO_1, append.build()));
+      cluster.runFor(ofMillis(200));
+      getReporters(ProtocolEvent.SNAPSHOT_SAVED).stream().skip(earlierCount).forEach(saved::add);
+    }
+    return saved;
+  }
+
   private static String getBuyer(int seat) {
     return "buyer-" + seat + "-" + "x".repeat(100);
   }
 
   private void saveSnapshots() {
-    startRecordLoad(TOKYO_1, ofMillis(50), 4000);
+    saveSnapshots(TOKYO_1);
+  }
+
+  private void saveSnapshots(int gateway) {
+    startRecordLoad(gateway, ofMillis(50), 4000);
     cluster.runFor(ofSeconds(3));
     stopLoad();
     cluster.runFor(ofSeconds(1));

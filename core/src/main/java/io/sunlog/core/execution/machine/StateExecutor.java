@@ -46,6 +46,7 @@ public final class StateExecutor {
   /** Replaces the state with {@code installed}, which has applied the entries of {@code prefix}. */
   public void installState(ExecutionState installed, LogPrefix prefix) {
     state = installed;
+    outcomes = null;
     index = prefix.position().index();
     logTimeMillis = prefix.logTimeMillis();
   }

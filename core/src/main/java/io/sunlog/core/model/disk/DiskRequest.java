@@ -44,7 +44,6 @@ public sealed interface DiskRequest {
       case HistoryRequest _ -> Queue.HISTORY;
       case LoadUnits load -> load.forCommand() ? Queue.COMMAND_LOAD : Queue.QUERY_LOAD;
       case RepairUnit _ -> Queue.QUERY_LOAD;
-      case RejectSnapshot _ -> Queue.COMMAND_LOAD;
       case ReadEntries _ -> Queue.READ;
       case ReadChunk read ->
           switch (read.fetch().object()) {
@@ -183,12 +182,6 @@ public sealed interface DiskRequest {
    * Replaces a damaged {@code unit} with {@code chunks}. Answers {@link DiskEvent.UnitRepaired}.
    */
   record RepairUnit(Pager pager, StoredUnit unit, List<byte[]> chunks) implements DiskRequest {}
-
-  /**
-   * Stops the replica if {@code unit} is still unreadable. The next start then verifies the whole
-   * snapshot, and so finds the damage.
-   */
-  record RejectSnapshot(Pager pager, String unit) implements DiskRequest {}
 
   /** Appends to the one incoming feed file, which offset 0 truncates. */
   record WriteFeedChunk(FeedExtent extent, long offset, byte[] data) implements HistoryRequest {}
