@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import uuid
 import zipfile
 from pathlib import Path
 
@@ -70,8 +71,32 @@ def send_every_write(session, event_id):
         write("/v1/events", event_id=other_id, sections=[{"name": "floor", "seats": 5}])
         write("/v1/events/%s/orders" % other_id, buyer="fay", count=2)
         write("/v1/events/%s/%s" % (other_id, action), **fields)
+    send_tour_writes(session, event_id + "-tour")
     wait_until(lambda: session.cluster.read_resource(path + "/seats/80").get("state") == "free",
                "the expiry")
+
+
+def send_tour_writes(session, event_id):
+    """Uses a group, a channel, a schedule, a transaction, tickets and a named stream."""
+    path = "/v1/events/" + event_id
+    write = session.record_write
+    write("/v1/groups", group_id=event_id, max_seats_per_buyer=4)
+    write("/v1/events", event_id=event_id, sections=[{"name": "floor", "seats": 50}])
+    write(path + "/update", group=event_id, closes_at="2126-01-01T00:00:00Z")
+    write(path + "/channels", name="club", seats=[40, 41, 42], code_required=True)
+    write(path + "/access-codes", codes=["fan"], channel="club", max_uses=2)
+    write(path + "/orders", buyer="gil", count=1, channel="club", access_code="fan")
+    results = write("/v1/transactions", writes=[
+        {"operation": "create_hold", "event_id": event_id, "buyer": "hal", "seats": [0],
+         "ttl_s": 86_400},
+        {"operation": "create_order", "event_id": event_id, "buyer": "hal", "seats": [1, 2, 3]},
+    ])["results"]
+    order_path = path + "/orders/" + results[1]["order_id"]
+    write(path + "/orders", "rejected", buyer="hal", seats=[4])
+    write(order_path + "/transfer", buyer="hal", to_buyer="ida", seats=[3])
+    write(order_path + "/check-in", seats=[1], gate="north")
+    write("/v1/log", stream=event_id, expected_index=0, data="eA==")
+    write("/v1/log", "rejected", stream=event_id, expected_index=0, data="eQ==")
 
 
 def announce_sale(cluster, delay_ms):
@@ -93,7 +118,11 @@ def read_inventory(cluster):
     paths = ["/v1/events"]
     for event in cluster.read_resource("/v1/events")["events"]:
         paths += ["/v1/events/" + event["event_id"] + suffix
-                  for suffix in ("", "/seats", "/map", "/holds", "/orders")]
+                  for suffix in ("", "/seats", "/map", "/holds", "/orders", "/channels",
+                                 "/access-codes")]
+        if event["event_id"].endswith("-tour"):
+            paths.append("/v1/groups/" + event["event_id"])
+    paths += ["/v1/orders?buyer=" + buyer for buyer in ("dee", "hal", "ida")]
     return [{"path": path, "response": cluster.read_resource(path)} for path in paths]
 
 
@@ -111,7 +140,8 @@ def save_cluster(suffix, cluster, writes, **expected):
     time.sleep(3)
     backup = os.path.join(cluster.directory, "backup")
     status = cluster.get_status("a-1")
-    expected.update(cluster_id=status["cluster_id"], policy=status["policy"],
+    log_id = json.loads(cluster.get_configuration_path("a-1").read_text())["log_id"]
+    expected.update(cluster_id=status["cluster_id"], log_id=log_id, policy=status["policy"],
                     reads=read_inventory(cluster), writes=writes)
     cluster.run_command("backup", backup)
     texts = {
@@ -192,12 +222,22 @@ def write_embedded_cluster(directory, cleanup):
     write_archive("-counters", directory, {"expected.json": json.dumps(expected, indent=1)})
 
 
+def configure_log_id(cluster):
+    log_id = str(uuid.uuid4())
+    for item in cluster.ids:
+        path = cluster.get_configuration_path(item)
+        path.write_text(json.dumps(dict(json.loads(path.read_text()), log_id=log_id)))
+        cluster.get_data_directory(item).mkdir(mode=0o700)
+        (cluster.get_data_directory(item) / "bootstrap").touch()
+
+
 def main():
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         def start_release(name, backup=None):
             cluster = Cluster(os.path.join(directory, name), 3, cluster_id=name)
             cleanup.callback(cluster.kill_replicas)
             cluster.program = PROGRAM
+            configure_log_id(cluster)
             if backup:
                 cluster.run_offline_command("restore", backup, "--config", cluster.get_configuration_path("a-1"))
             cluster.start_replicas()

@@ -2,6 +2,7 @@ package io.sunlog.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sunlog.cli.Execution;
 import io.sunlog.client.Transport;
 import io.sunlog.node.storage.RuntimeDirectory;
@@ -63,8 +64,11 @@ final class Fixture {
     Path expectedFile = content.resolve("expected.json");
     String clusterId = CLUSTER_ID;
     String settings = "log_retention: " + RETENTION_DAYS + "d";
+    String logId = "";
     if (Files.exists(expectedFile)) {
-      clusterId = RecordedJson.MAPPER.readTree(expectedFile.toFile()).get("cluster_id").asText();
+      JsonNode expected = RecordedJson.MAPPER.readTree(expectedFile.toFile());
+      clusterId = expected.get("cluster_id").asText();
+      logId = expected.path("log_id").asText();
     } else {
       settings += ", read_strategy: quorum";
     }
@@ -75,7 +79,7 @@ final class Fixture {
             + "}\n";
     assertThat(deployment.executeInit(document).error()).isEmpty();
     for (int replica = 0; replica < REPLICA_COUNT; replica++) {
-      removeLogId(deployment, replica);
+      replaceLogId(deployment, replica, logId);
     }
     for (int replica = 0; replica < runningCount; replica++) {
       copyTree(
@@ -86,14 +90,16 @@ final class Fixture {
     return deployment;
   }
 
-  /** An earlier {@code sunlog init} wrote neither a log id nor a permission to bootstrap. */
-  private static void removeLogId(TestDeployment deployment, int replica) throws IOException {
+  /** {@code logId} is empty for a release whose {@code sunlog init} wrote none. */
+  private static void replaceLogId(TestDeployment deployment, int replica, String logId)
+      throws IOException {
     Path file = deployment.getReplicaFile(replica, "sunlog.yaml");
-    Files.write(
+    assertThat(file).content().contains("\nlog_id:");
+    Files.writeString(
         file,
-        Files.readAllLines(file).stream().filter(line -> !line.startsWith("log_id:")).toList());
+        Files.readString(file)
+            .replaceFirst("\nlog_id:.*", logId.isEmpty() ? "" : "\nlog_id: " + logId));
     Files.delete(deployment.getReplicaFile(replica, DeliveredPermit.RELATIVE_PATH));
-    assertThat(file).content().doesNotContain("log_id");
   }
 
   /** Prints the whole change feed of the first replica, as JSON. */

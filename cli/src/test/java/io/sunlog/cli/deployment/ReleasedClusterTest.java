@@ -25,7 +25,6 @@ import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.Storage;
-import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
 import java.io.File;
 import java.net.URI;
@@ -58,7 +57,10 @@ import org.junit.jupiter.params.provider.ValueSource;
       "released-e15b2a44-restored.zip",
       "released-30b2e9ac.zip",
       "released-30b2e9ac-recovered.zip",
-      "released-30b2e9ac-restored.zip"
+      "released-30b2e9ac-restored.zip",
+      "released-1b393998.zip",
+      "released-1b393998-recovered.zip",
+      "released-1b393998-restored.zip"
     })
 class ReleasedClusterTest {
   private static final Set<String> VARYING_READ_FIELDS =
@@ -133,7 +135,7 @@ class ReleasedClusterTest {
     try (Storage storage =
         Storage.open(
             LocalFileSystem.open(node.dataDirectory()),
-            new StorageIdentity(node.clusterId(), node.membership().getId(node.self())),
+            node.getStorageIdentity(),
             StorageOptions.DEFAULT,
             loader)) {
       RecoveredState recovered = storage.getRecoveredState();

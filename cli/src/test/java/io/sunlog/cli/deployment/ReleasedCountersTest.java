@@ -80,7 +80,12 @@ class ReleasedCountersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"released-e15b2a44-counters.zip", "released-30b2e9ac-counters.zip"})
+  @ValueSource(
+      strings = {
+        "released-e15b2a44-counters.zip",
+        "released-30b2e9ac-counters.zip",
+        "released-1b393998-counters.zip"
+      })
   void replicasContinueTheirCountsAndFeed(String archiveName) throws Exception {
     Fixture.extractArchive(archiveName, directory);
     JsonNode expected = RecordedJson.MAPPER.readTree(directory.resolve("expected.json").toFile());

@@ -21,7 +21,12 @@ class ReleasedRecoveryTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"released-e15b2a44-recovered.zip", "released-30b2e9ac-recovered.zip"})
+  @ValueSource(
+      strings = {
+        "released-e15b2a44-recovered.zip",
+        "released-30b2e9ac-recovered.zip",
+        "released-1b393998-recovered.zip"
+      })
   void secondRecoveryIssuesOtherIdsAndFencesTheFirst(String archiveName) throws Exception {
     String firstOrder;
     Path firstDirectory;
