@@ -1,8 +1,11 @@
 """Failures and stalls in a replica's system calls, which strace injects."""
 
+import os
 import shutil
+import signal
 import subprocess
 import unittest
+from pathlib import Path
 
 from harness import INDEFINITE_OUTCOMES, Session, SystemTest, mark_slow, wait_until
 
@@ -63,3 +66,27 @@ class SystemCallTest(SystemTest):
         cluster.run_offline_command("backup", self.directory / "backup", "--endpoints", endpoints)
         entries = cluster.run_offline_command("log", "--backup", self.directory / "backup", "--json").stdout
         self.assertIn(f'"{order_id}"', entries)
+
+
+@unittest.skipUnless(shutil.which("strace"), "strace is not on the PATH")
+class PermitTest(SystemTest):
+
+    def test_deletion_of_the_delivered_permit_is_durable(self):
+        cluster = self.create_cluster(1)
+        permit = cluster.get_configuration_path("a-1").resolve().with_name("bootstrap") / "permit"
+        permit.parent.mkdir()
+        permit.touch()
+        trace = self.directory / "trace"
+        cluster.command_prefixes["a-1"] = [
+            "strace", "-f", "--seccomp-bpf", "-y", "-o", trace, "-e", f"trace=unlink,unlinkat,{SYNC_CALLS}"]
+        cluster.start_replicas()
+        tracer = cluster.processes["a-1"]
+        try:
+            cluster.wait_until_ready()
+        finally:
+            for child in Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text().split():
+                os.kill(int(child), signal.SIGKILL)
+        tracer.wait(30)
+
+        calls = [line for line in trace.read_text().splitlines() if str(permit.parent) in line]
+        self.assertRegex("\n".join(calls), "unlink.*\n.*fsync")

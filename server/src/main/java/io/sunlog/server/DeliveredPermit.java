@@ -1,6 +1,7 @@
 package io.sunlog.server;
 
 import io.sunlog.node.SunlogNode;
+import io.sunlog.node.storage.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +58,8 @@ public final class DeliveredPermit {
     try {
       if (Files.exists(permit)) {
         Files.delete(permit);
+        // A power loss can also empty the data volumes, so it must not restore the file.
+        LocalFileSystem.open(permit.resolveSibling(".")).syncDirectory();
       }
       return true;
     } catch (IOException e) {
