@@ -1,5 +1,7 @@
 package io.sunlog.core.recovery;
 
+import io.sunlog.core.model.log.IndexRanges;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -47,6 +49,28 @@ public final class Bootstrap {
     return isPermitted()
         && peers.countConnectedPeers(Message.Heartbeat::bootstrapPermitted)
             == context.getReplicaCount() - 1;
+  }
+
+  /**
+   * Stops a restored directory that has not voted yet, if {@code sender} has other data. An
+   * election would keep whichever log has the higher random index.
+   */
+  void checkRestoredState(int sender, Message.Heartbeat heartbeat) {
+    LogPosition own = local.log().getLastPosition();
+    LogPosition other = heartbeat.lastPosition();
+    if (own.term() == 0
+        && own.index() > 0
+        && isPermitted()
+        && metadata.getEpoch().isNone()
+        && metadata.getUnanimousVoteTerm() == 0
+        && !other.equals(own)
+        && other.index() >= IndexRanges.MIN_START_INDEX) {
+      throw new IllegalStateException(
+          ("this data directory was restored to index %d, but %s has other data, at index %d;"
+                  + " restore a backup on one replica only, and start the others on empty"
+                  + " directories")
+              .formatted(own.index(), context.getReplicaId(sender), other.index()));
+    }
   }
 
   void advanceTime(boolean voter) {

@@ -248,6 +248,7 @@ public final class Recovery implements LogListener {
 
   /** See {@link EpochGuard#admitHeartbeat}. */
   public boolean admitHeartbeat(int sender, Message.Heartbeat heartbeat) {
+    bootstrap.checkRestoredState(sender, heartbeat);
     return epochGuard.admitHeartbeat(sender, heartbeat, isVoter());
   }
 

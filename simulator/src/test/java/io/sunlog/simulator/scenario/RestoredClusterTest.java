@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
 import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -10,6 +11,7 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.LeaderLoss;
 import io.sunlog.core.model.message.TransferObject.SnapshotFile;
@@ -27,41 +29,73 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The formation of a cluster in which tokyo-1 starts on a restored backup. */
 class RestoredClusterTest extends Scenario {
-  private static final LogPosition RESTORED_POSITION = new LogPosition(0, 1_000_000);
+  private static final LogPosition RESTORED_POSITION =
+      new LogPosition(0, IndexRanges.MIN_START_INDEX + 1_000_000);
 
   @BeforeEach
   void restoreBackup() throws IOException {
     startProcesses();
-    SimulatedReplica replica = getReplica(TOKYO_1);
+    restoreBackup(TOKYO_1, RESTORED_POSITION);
+  }
+
+  private void restoreBackup(int replicaIndex, LogPosition position) throws IOException {
+    SimulatedReplica replica = getReplica(replicaIndex);
     replica.wipeDisk();
     StateImage image =
         new StateImage(
-            RESTORED_POSITION.index(),
-            0,
-            1,
-            new InventoryFactory().createEmpty().captureSnapshot());
+            position.index(), 0, 1, new InventoryFactory().createEmpty().captureSnapshot());
     DiskRequest save =
         new DiskRequest.SaveSnapshot(
-            RESTORED_POSITION,
-            AppliedState.createRestoredSnapshot(image, 100, cluster.getMembership()));
+            position, AppliedState.createRestoredSnapshot(image, 100, cluster.getMembership()));
     try (Storage storage =
         Storage.open(
             replica.getFileSystem(),
-            new StorageIdentity("simulation", "tokyo-1"),
+            new StorageIdentity("simulation", cluster.getMembership().getId(replicaIndex)),
             new StorageOptions(
                 4096, 4096, Long.MAX_VALUE, Duration.ofDays(1), InstantSource.fixed(Instant.EPOCH)),
             _ -> {})) {
       storage.execute(DiskRequest.Queue.SNAPSHOT, List.of(save), _ -> {});
     }
-    cluster.observeRestore(RESTORED_POSITION);
+    cluster.observeRestore(position);
     replica.startProcess();
+  }
+
+  /** LOSS-311. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1000, 1000})
+  void secondRestoreStopsItsReplicasInsteadOfReplacingOne(long offset) throws IOException {
+    restoreBackup(SEOUL, new LogPosition(0, RESTORED_POSITION.index() + offset));
+    applyToReplicas(SimulatedReplica::expectFailure, TOKYO_1, SEOUL);
+
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertThat(Stream.of(TOKYO_1, SEOUL).map(replica -> getReplica(replica).getStopReason()))
+        .anySatisfy(reason -> assertThat(reason).contains("restore a backup on one replica only"));
+    getReplica(SEOUL).wipeDisk();
+    applyToReplicas(SimulatedReplica::restartProcess, TOKYO_1, SEOUL);
+    cluster.awaitReady();
+  }
+
+  @Test
+  void restoreIntoARestoredClusterStopsInsteadOfBeingReplaced() throws IOException {
+    cluster.awaitReady();
+    createEvent();
+
+    restoreBackup(SEOUL, new LogPosition(0, RESTORED_POSITION.index() - 1000));
+    getReplica(SEOUL).expectFailure();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getReplica(SEOUL).getStopReason()).contains("restore a backup on one replica only");
   }
 
   @Test
