@@ -5,8 +5,10 @@ import shutil
 import signal
 import subprocess
 import time
+import unittest
+from pathlib import Path
 
-from harness import INDEFINITE_OUTCOMES, Session, SystemTest, wait_until
+from harness import INDEFINITE_OUTCOMES, SUNLOG, Session, SystemTest, mark_slow, prepare_program, wait_until
 
 FRAME_MAGIC = bytes.fromhex("F7534C46")
 WATERMARK_SLOT_BYTES = 8 << 10
@@ -16,12 +18,10 @@ SEAT_PATH = "/v1/events/gig/seats/7"
 OBSERVATION_S = 12
 
 
-class RollbackTest(SystemTest):
+class RollbackScenario(SystemTest):
     """a-1 and a-2 hold the sale, and a-3 misses it. Each test then alters the files of a-2."""
 
-    def setUp(self):
-        super().setUp()
-        self.cluster = self.start_cluster()
+    def sell_seat_and_kill_holders(self):
         self.data_directory = self.cluster.get_data_directory("a-2")
         session = Session(self.cluster)
         session.create_event()
@@ -31,6 +31,8 @@ class RollbackTest(SystemTest):
         os.waitid(os.P_PID, self.cluster.processes["a-2"].pid, os.WSTOPPED)
         self.copy = shutil.copytree(self.data_directory, self.directory / "copy")
         self.links = shutil.copytree(self.data_directory, self.directory / "links", copy_function=os.link)
+        self.watermarks = {path: path.read_bytes()
+                           for path in (self.cluster.directory / "runtime").glob("*/watermark-a-2-*")}
         self.cluster.send_signal(signal.SIGCONT, "a-2")
         self.order_id = session.order_seat(7, buyer=BUYER)
         self.cluster.kill_replicas("a-1", "a-2")
@@ -49,6 +51,22 @@ class RollbackTest(SystemTest):
         for item in cluster.ids:
             self.assertEqual(cluster.read_resource(SEAT_PATH, item).get("order_id"), self.order_id)
 
+    def roll_back_volume(self):
+        # The hard links keep each file's inode and birth time, as a block-level snapshot does.
+        for path in self.data_directory.iterdir():
+            path.unlink()
+        for link in self.links.iterdir():
+            link.write_bytes((self.copy / link.name).read_bytes())
+            link.rename(self.data_directory / link.name)
+
+
+class RollbackTest(RollbackScenario):
+
+    def setUp(self):
+        super().setUp()
+        self.cluster = self.start_cluster()
+        self.sell_seat_and_kill_holders()
+
     def zero_log_from(self, find_offset):
         """Zeroes the log from find_offset(content, sale_offset) to the end of its segment."""
         segment = min(self.data_directory.glob("log-*"))
@@ -63,12 +81,7 @@ class RollbackTest(SystemTest):
             os.pwrite(watermark_file.fileno(), b"\xff" * 32, slot_index * WATERMARK_SLOT_BYTES)
 
     def test_volume_snapshot(self):
-        # The hard links keep each file's inode and birth time, as a block-level snapshot does.
-        for path in self.data_directory.iterdir():
-            path.unlink()
-        for link in self.links.iterdir():
-            link.write_bytes((self.copy / link.name).read_bytes())
-            link.rename(self.data_directory / link.name)
+        self.roll_back_volume()
         self.assert_sale_survives()
 
     def test_copy_over_the_existing_files(self):
@@ -96,3 +109,59 @@ class RollbackTest(SystemTest):
     def test_volume_snapshot_and_corrupt_second_watermark_slot(self):
         self.corrupt_watermark_slot(1)
         self.test_volume_snapshot()
+
+
+class WatermarkTest(RollbackScenario):
+    """The watermark of a-2 is rolled back, shared with a clone, or of an earlier release."""
+
+    def test_strict_restart_after_a_rollback_of_the_volume_and_the_runtime_directory(self):
+        file_system = subprocess.check_output(["stat", "-f", "-c", "%T", self.directory], text=True)
+        if file_system.strip() == "tmpfs":
+            self.skipTest("the temporary directory is in memory, which no snapshot restores")
+        self.cluster = self.start_cluster(settings={"strict_restart": True})
+        self.sell_seat_and_kill_holders()
+        self.roll_back_volume()
+        for path, content in self.watermarks.items():
+            path.write_bytes(content)
+        self.assert_sale_survives()
+
+    @mark_slow
+    def test_clone_from_before_a_recovery_shares_the_runtime_directory(self):
+        self.cluster = original = self.start_cluster()
+        original.stop_replicas()
+        clone = self.create_cluster(name="clone")
+        clone.peer_ports = {item: port + 20 for item, port in original.peer_ports.items()}
+        clone.write_configurations("test", {})
+        shutil.copytree(original.directory / "data", clone.directory / "data", dirs_exist_ok=True)
+        original.wipe_replicas("a-1", "a-2")
+        original.start_replicas()
+        original.confirm_recovery()
+        # The other two replicas of the clone have their own machines, and so elect a leader.
+        clone.start_replicas("a-1", "a-3")
+        clone.start_replicas("a-2")
+        clone.wait_until_ready()
+        clone.kill_replicas("a-2")
+        clone.environment = original.environment
+
+        clone.start_replicas("a-2")
+        self.assertNotEqual(clone.processes["a-2"].wait(60), 0)
+        self.assertTrue(clone.find_log_lines("a-2", "a running copy of this replica has locked it"))
+        self.sell_seat_and_kill_holders()
+        clone.start_replicas("a-2")
+        self.assertNotEqual(clone.processes["a-2"].wait(60), 0)
+        self.assertTrue(clone.find_log_lines("a-2", "it belongs to a copy of this replica"))
+
+        self.roll_back_volume()
+        self.assert_sale_survives()
+
+    @mark_slow
+    @unittest.skipUnless("RELEASED_CHECKOUT" in os.environ, "RELEASED_CHECKOUT is not set")
+    def test_rollback_just_before_the_upgrade(self):
+        """The release must be 30b2e9ac or later, as earlier ones kept nothing outside the volume."""
+        program = Path(os.environ["RELEASED_CHECKOUT"]).resolve() / "sunlog"
+        prepare_program(program)
+        self.cluster = self.start_cluster(program=program)
+        self.sell_seat_and_kill_holders()
+        self.roll_back_volume()
+        self.cluster.program = SUNLOG
+        self.assert_sale_survives()

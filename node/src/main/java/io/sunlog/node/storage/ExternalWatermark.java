@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sunlog.core.model.disk.LostState;
 import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.state.durable.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,13 +25,17 @@ import org.jspecify.annotations.Nullable;
  * the file's two slots, and after the fsync the other one. So the acknowledged state survives a
  * torn write and the corruption of either slot, which a reader cannot distinguish.
  *
+ * <p>A copy of the cluster selects the same file. So the writer holds a lock, and never replaces a
+ * state that exposes a directory which its own would pass.
+ *
  * <p>The file has no header, and its slots start at the offsets 0 and 8,192. Each is a record with
  * a sequence number, the last entry's term and index (8 bytes each), and the metadata.
  */
 final class ExternalWatermark implements Closeable {
-  static final String NAME_PREFIX = "watermark-";
   static final int SLOT_BYTES = 8 << 10;
 
+  private static final String NAME_PREFIX = "watermark-";
+  private static final String LOCK_PREFIX = "lock-";
   private static final int FIELD_BYTES = 3 * Long.BYTES;
   private static final int MAX_LABEL_LENGTH = 64;
 
@@ -41,7 +46,8 @@ final class ExternalWatermark implements Closeable {
     UnusableException(String path, IOException cause) {
       super(
           ("cannot keep the rollback watermark in %s, so this replica can acknowledge nothing;"
-                  + " repair that, or set %s to a writable directory outside the data volume: %s")
+                  + " repair that, or set %s to another writable directory outside the data volume:"
+                  + " %s")
               .formatted(path, RuntimeDirectory.VARIABLE_NAME, cause),
           cause);
     }
@@ -50,7 +56,7 @@ final class ExternalWatermark implements Closeable {
   /**
    * The result of {@link #verifyLog}.
    *
-   * @param valid whether a watermark exists, and the directory has reached it
+   * @param valid whether the watermark shows that the directory was not rolled back
    * @param lostState the watermark's state if the directory is behind it
    */
   record Verdict(boolean valid, @Nullable LostState lostState) {
@@ -66,8 +72,14 @@ final class ExternalWatermark implements Closeable {
   /** Null until this start has become a voter. */
   private FileSystem.@Nullable File file;
 
+  private @Nullable Closeable lock;
   private String fileName = "";
   private long sequence;
+
+  /**
+   * The name of the file that {@link #verifyLog} has read at {@link #sequence}, until it is opened.
+   */
+  private String verifiedName = "";
 
   /** {@code directory} is null only if no replica acknowledges the writes, as in a restore. */
   ExternalWatermark(@Nullable FileSystem directory, StorageIdentity identity) {
@@ -93,7 +105,8 @@ final class ExternalWatermark implements Closeable {
     try (FileSystem.File existing = directory.openFile(name)) {
       slot = readNewestSlot(existing);
     } catch (NoSuchFileException _) {
-      // The machine has restarted, or the replica has not voted on it.
+      // The machine has restarted, or the replica has not voted on it with this format.
+      LegacyMark.verifyLog(directory, dataDirectory, identity, log);
       return Verdict.UNKNOWN;
     } catch (IOException e) {
       throw new UnusableException(path, e);
@@ -102,6 +115,8 @@ final class ExternalWatermark implements Closeable {
       log.reportRollback(path, "nothing, because it is corrupt");
       return Verdict.UNKNOWN;
     }
+    verifiedName = name;
+    sequence = slot.sequence();
     LogPosition position = slot.state().lastPosition();
     Metadata marked = Metadata.decodeMetadata(slot.state().metadata());
     Epoch.Relation relation = metadata.getEpoch().getRelationTo(marked.getEpoch());
@@ -113,7 +128,8 @@ final class ExternalWatermark implements Closeable {
         && !position.isAfter(log.getHighestPosition())
         && metadata.getTerm() >= marked.getTerm()
         && !marked.getMark(position).isAfter(metadata.getMark(log.getHighestPosition()))) {
-      return new Verdict(true, null);
+      // A watermark on a disk can have been rolled back together with the data volume.
+      return new Verdict(directory.isInMemory() && !hasRunWithout(metadata, marked), null);
     }
     log.reportRollback(
         path,
@@ -121,6 +137,16 @@ final class ExternalWatermark implements Closeable {
             .formatted(
                 position.index(), position.term(), marked.getEpoch(), marked.getMark(position)));
     return new Verdict(false, slot.state());
+  }
+
+  /**
+   * Returns whether the directory has since been a voter on another machine. A kill between the
+   * log's write and the watermark's leaves a difference of one in the disk counter.
+   */
+  private static boolean hasRunWithout(Metadata metadata, Metadata marked) {
+    DurableWatermark startMark = metadata.getStartMark();
+    long voterCounter = startMark == null ? metadata.getDiskCounter() : startMark.counter();
+    return voterCounter > marked.getDiskCounter() + 1;
   }
 
   /** Call this after each fsync of {@code log}, before anything reports that as durable. */
@@ -148,10 +174,10 @@ final class ExternalWatermark implements Closeable {
 
   @Override
   public void close() throws IOException {
-    FileSystem.File openFile = file;
-    file = null;
-    if (openFile != null) {
-      openFile.close();
+    try (Closeable _ = lock;
+        FileSystem.File _ = file) {
+      lock = null;
+      file = null;
     }
   }
 
@@ -162,22 +188,52 @@ final class ExternalWatermark implements Closeable {
       return;
     }
     String name = computeName(metadata);
-    try {
-      if (file != null && name.equals(fileName)) {
-        var _ = directory.readFileSize(name);
-        return;
-      }
-      close();
-      fileName = name;
-      file = directory.openFile(name);
-      Slot slot = readNewestSlot(file);
-      sequence = slot == null ? 0 : slot.sequence();
-    } catch (NoSuchFileException _) {
-      close();
-      sequence = 0;
+    if (file != null && name.equals(fileName) && hasFile(directory)) {
+      return;
+    }
+    close();
+    fileName = name;
+    lock = directory.tryLockFile(LOCK_PREFIX + name);
+    if (lock == null) {
+      throw new IOException("a running copy of this replica has locked it");
+    }
+    if (!hasFile(directory)) {
+      verifiedName = "";
       TemporaryFile.publishFile(
           directory, name, encodeSlot(log, Objects.requireNonNull(log.getMetadata())));
-      file = directory.openFile(name);
+    }
+    file = directory.openFile(name);
+    Slot slot = readNewestSlot(file);
+    if (slot != null) {
+      if (name.equals(verifiedName) && slot.sequence() != sequence) {
+        throw new IOException("a copy of this replica has written it since this start");
+      }
+      checkReplaceable(Metadata.decodeMetadata(slot.state().metadata()), metadata);
+    }
+    verifiedName = "";
+    sequence = slot == null ? 0 : slot.sequence();
+  }
+
+  private boolean hasFile(FileSystem directory) throws IOException {
+    try {
+      var _ = directory.readFileSize(fileName);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** Within one cluster, a voter's epoch and its rejoin entry never return to earlier ones. */
+  private static void checkReplaceable(Metadata marked, Metadata metadata) throws IOException {
+    Epoch.Relation relation = metadata.getEpoch().getRelationTo(marked.getEpoch());
+    LogPosition markedRejoin = marked.getMark(LogPosition.ORIGIN).rejoin();
+    if (relation == Epoch.Relation.ANCESTOR
+        || (relation == Epoch.Relation.SAME
+            && markedRejoin.isAfter(metadata.getMark(LogPosition.ORIGIN).rejoin()))) {
+      throw new IOException(
+          ("it belongs to a copy of this replica that joined epoch %s at index %d; delete it only"
+                  + " if that copy never starts again")
+              .formatted(marked.getEpoch(), markedRejoin.index()));
     }
   }
 

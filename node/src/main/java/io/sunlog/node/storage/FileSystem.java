@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of one data directory, which has no subdirectories. Several threads may use it at once.
@@ -57,6 +58,12 @@ public interface FileSystem {
   /** Excludes other users of the directory until the result is closed, or throws. */
   Closeable lockDirectory() throws IOException;
 
+  /**
+   * Locks the file {@code name}, which it creates, until the result is closed. Returns null if
+   * another holds that lock.
+   */
+  @Nullable Closeable tryLockFile(String name) throws IOException;
+
   /** Returns the names of the files, sorted. */
   List<String> listFiles() throws IOException;
 
@@ -83,6 +90,13 @@ public interface FileSystem {
   void deleteFile(String name) throws IOException;
 
   void syncDirectory() throws IOException;
+
+  /**
+   * Returns whether the files are known to be in memory, where no volume snapshot restores them.
+   */
+  default boolean isInMemory() {
+    return false;
+  }
 
   /** Returns whether the volume is known to have almost no usable space. */
   default boolean isVolumeFull() {

@@ -3,6 +3,7 @@ package io.sunlog.node.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The base class of a decorator: it forwards each call to {@code delegate}. */
 public abstract class ForwardingFileSystem implements FileSystem {
@@ -20,6 +21,16 @@ public abstract class ForwardingFileSystem implements FileSystem {
   @Override
   public Closeable lockDirectory() throws IOException {
     return delegate.lockDirectory();
+  }
+
+  @Override
+  public @Nullable Closeable tryLockFile(String name) throws IOException {
+    return delegate.tryLockFile(name);
+  }
+
+  @Override
+  public boolean isInMemory() {
+    return delegate.isInMemory();
   }
 
   @Override

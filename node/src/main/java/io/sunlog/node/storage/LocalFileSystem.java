@@ -41,7 +41,9 @@ public final class LocalFileSystem implements FileSystem {
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
-  private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+  private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+  private static final Set<String> MEMORY_FILE_SYSTEM_TYPES = Set.of("tmpfs", "ramfs");
 
   private final Path directory;
   private final boolean readOnly;
@@ -95,26 +97,39 @@ public final class LocalFileSystem implements FileSystem {
     if (readOnly && !Files.exists(lockFile)) {
       return () -> {};
     }
-    if (!LOCKED_DIRECTORIES.add(directory)) {
-      throw new IOException("data directory " + directory + " is in use by another replica");
+    Closeable lock = tryLockFile(LOCK_FILE);
+    if (lock == null) {
+      throw new IOException(
+          "data directory %s is in use by another %s"
+              .formatted(directory, LOCKED_FILES.contains(lockFile) ? "replica" : "process"));
+    }
+    return lock;
+  }
+
+  @Override
+  public @Nullable Closeable tryLockFile(String name) throws IOException {
+    Path lockFile = directory.resolve(name);
+    if (!LOCKED_FILES.add(lockFile)) {
+      return null;
     }
     try {
       FileChannel channel =
           FileChannel.open(lockFile, readOnly ? Set.of(READ) : Set.of(CREATE, WRITE), FILE_MODE);
+      Closeable lock =
+          () -> {
+            try {
+              channel.close();
+            } finally {
+              LOCKED_FILES.remove(lockFile);
+            }
+          };
       if (channel.tryLock(0, Long.MAX_VALUE, /* shared= */ readOnly) == null) {
-        channel.close();
-        throw new IOException("data directory " + directory + " is in use by another process");
+        lock.close();
+        return null;
       }
-
-      return () -> {
-        try {
-          channel.close();
-        } finally {
-          LOCKED_DIRECTORIES.remove(directory);
-        }
-      };
+      return lock;
     } catch (IOException e) {
-      LOCKED_DIRECTORIES.remove(directory);
+      LOCKED_FILES.remove(lockFile);
       throw e;
     }
   }
@@ -192,6 +207,15 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public void syncDirectory() throws IOException {
     syncDirectory(directory);
+  }
+
+  @Override
+  public boolean isInMemory() {
+    try {
+      return MEMORY_FILE_SYSTEM_TYPES.contains(Files.getFileStore(directory).type());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.sunlog.node.storage;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,11 +11,10 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Locates the directory in which one user's replicas keep their {@link ExternalWatermark}. */
 public final class RuntimeDirectory {
@@ -22,9 +22,6 @@ public final class RuntimeDirectory {
 
   /** The system property that overrides {@link #VARIABLE_NAME}. */
   public static final String PROPERTY_NAME = "sunlog.runtimeDirectory";
-
-  /** Each watermark takes about 8 KiB of memory. */
-  static final int MAX_WATERMARK_COUNT = 1024;
 
   /** The value of {@link #VARIABLE_NAME} in the systemd unit, which an operator's shell lacks. */
   static final Path UNIT_PARENT = Path.of("/run/sunlog");
@@ -43,14 +40,12 @@ public final class RuntimeDirectory {
   /** Opens this user's directory in {@code parent}, to which other users may be able to write. */
   static FileSystem openUnder(Path parent) throws IOException {
     try {
-      Path directory = createDirectory(parent);
-      deleteOldestWatermarks(directory);
-      return new ForwardingFileSystem(LocalFileSystem.open(directory)) {
+      return new ForwardingFileSystem(LocalFileSystem.open(createDirectory(parent))) {
         @Override
-        public File createFile(String name) throws IOException {
+        public @Nullable Closeable tryLockFile(String name) throws IOException {
           // A logout or a cleaner of temporary files can have removed the directory.
           var _ = createDirectory(parent);
-          return super.createFile(name);
+          return super.tryLockFile(name);
         }
       };
     } catch (IOException e) {
@@ -108,19 +103,6 @@ public final class RuntimeDirectory {
           directory + " must be a directory of user " + user.getName() + " with mode 0700");
     }
     return directory;
-  }
-
-  private static void deleteOldestWatermarks(Path directory) throws IOException {
-    List<Path> oldest =
-        listFiles(directory, ExternalWatermark.NAME_PREFIX).stream()
-            .map(path -> Map.entry(path, path.toFile().lastModified()))
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .skip(MAX_WATERMARK_COUNT)
-            .map(Map.Entry::getKey)
-            .toList();
-    for (Path path : oldest) {
-      Files.deleteIfExists(path);
-    }
   }
 
   private static List<Path> listFiles(Path directory, String namePrefix) throws IOException {

@@ -1,35 +1,37 @@
 package io.sunlog.node.storage;
 
-import static io.sunlog.node.storage.RuntimeDirectory.MAX_WATERMARK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RuntimeDirectoryTest {
   @TempDir Path parent;
 
+  /** LOSS-303: the oldest can be that of a stopped replica. */
   @Test
-  void deletesOnlyTheOldestWatermarks() throws IOException {
+  void deletesNoWatermark() throws IOException {
     FileSystem directory = RuntimeDirectory.openUnder(parent);
-    Files.setLastModifiedTime(
-        Files.createFile(Path.of(directory.getPath("other"))), FileTime.fromMillis(0));
-    for (int number = 0; number < MAX_WATERMARK_COUNT + 2; number++) {
-      Path file = Path.of(directory.getPath("watermark-" + number));
-      Files.setLastModifiedTime(Files.createFile(file), FileTime.fromMillis(1000L * number));
+    for (int number = 0; number < 3000; number++) {
+      directory.createFile("watermark-" + number).close();
     }
 
-    assertThat(RuntimeDirectory.openUnder(parent).listFiles())
-        .hasSize(MAX_WATERMARK_COUNT + 1)
-        .contains("other")
-        .doesNotContain("watermark-0", "watermark-1");
+    assertThat(RuntimeDirectory.openUnder(parent).listFiles()).hasSize(3000);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void sharedMemoryIsInMemoryAndOtherFileSystemsAreNot() throws IOException {
+    assertThat(RuntimeDirectory.openUnder(Path.of("/dev/shm")).isInMemory()).isTrue();
+    assertThat(LocalFileSystem.openForReading(Path.of("/proc")).isInMemory()).isFalse();
   }
 
   @Test

@@ -228,6 +228,18 @@ public final class MemoryFileSystem implements FileSystem {
     return () -> locked &= owner != processNumber;
   }
 
+  /** No two simulated processes share a machine. */
+  @Override
+  public Closeable tryLockFile(String name) {
+    return () -> {};
+  }
+
+  /** A simulated replica's runtime directory is in memory, so that a power loss empties it. */
+  @Override
+  public boolean isInMemory() {
+    return true;
+  }
+
   @Override
   public List<String> listFiles() throws IOException {
     checkRunning();

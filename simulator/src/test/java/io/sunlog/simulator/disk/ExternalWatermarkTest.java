@@ -15,6 +15,7 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.node.storage.FileSystem;
+import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import java.io.IOException;
@@ -95,6 +96,82 @@ class ExternalWatermarkTest {
 
     writeLog(restarted, createVoter(1, 1), List.of());
     assertThat(recoverState(rebooted).watermarkValid()).isTrue();
+  }
+
+  /** LOSS-301. */
+  @Test
+  void watermarkOnADiskExposesARollbackButExcludesNone() throws IOException {
+    FileSystem onDisk =
+        new ForwardingFileSystem(runtimeDirectory) {
+          @Override
+          public boolean isInMemory() {
+            return false;
+          }
+        };
+
+    RecoveredState state = openStorage(volume.copy(), onDisk).getRecoveredState();
+
+    assertThat(state.damage()).isNull();
+    assertThat(state.watermarkValid()).isFalse();
+    assertThat(openStorage(newerSnapshot, onDisk).getRecoveredState().damage()).contains(ROLLBACK);
+  }
+
+  @Test
+  void watermarkExcludesNoRollbackAfterARunOnAnotherMachine() throws IOException {
+    MemoryFileSystem moved = volume.copy();
+    Storage elsewhere = openStorage(moved, new MemoryFileSystem(3));
+    for (int counter = 1; counter <= 2; counter++) {
+      Metadata metadata = createVoter(1, 1);
+      metadata.raiseDiskCounter(counter);
+      writeLog(elsewhere, metadata, List.of());
+
+      assertThat(recoverState(moved).damage()).isNull();
+      // The first write equals one that a kill has kept from the watermark.
+      assertThat(recoverState(moved).watermarkValid()).isEqualTo(counter == 1);
+    }
+  }
+
+  @Test
+  void learnerDoesNotOutdateTheWatermark() throws IOException {
+    Metadata learner = createLearner(1);
+    learner.raiseDiskCounter(9);
+    MemoryFileSystem restarted = volume.copy();
+
+    writeLog(openStorage(restarted, runtimeDirectory), learner, List.of());
+
+    assertThat(recoverState(restarted).watermarkValid()).isTrue();
+  }
+
+  /** LOSS-302: the original is stopped, and the clone rejoins its own cluster. */
+  @ParameterizedTest(name = "the original was recovered: {0}")
+  @ValueSource(booleans = {false, true})
+  void cloneOfAnEarlierStateDoesNotReplaceTheWatermark(boolean recovered) throws IOException {
+    Metadata original = createVoter(2, 12);
+    original.enterEpoch(recovered ? ROOT.createDescendant(5, 2) : ROOT);
+    writeLog(storage, original, List.of());
+    MemoryFileSystem beforeSale = volume.copy();
+    writeLog(storage, null, createEntries(13, 13));
+    Storage clone = openStorage(olderSnapshot, runtimeDirectory);
+
+    assertThatIOException()
+        .isThrownBy(() -> writeLog(clone, createVoter(1, 3), createEntries(3, 3)))
+        .withMessageContainingAll("belongs to a copy of this replica", "SUNLOG_RUNTIME_DIRECTORY");
+
+    assertThat(recoverState(beforeSale).damage()).contains(ROLLBACK + " 13");
+    assertThat(recoverState(volume).damage()).isNull();
+  }
+
+  @Test
+  void cloneThatStartedBeforeTheLastWriteDoesNotReplaceTheWatermark() throws IOException {
+    MemoryFileSystem beforeSale = volume.copy();
+    Storage clone = openStorage(volume.copy(), runtimeDirectory);
+    writeLog(storage, null, createEntries(13, 13));
+
+    assertThatIOException()
+        .isThrownBy(() -> writeLog(clone, createVoter(1, 1), List.of()))
+        .withMessageContaining("has written it since this start");
+
+    assertThat(recoverState(beforeSale).damage()).contains(ROLLBACK + " 13");
   }
 
   @Test

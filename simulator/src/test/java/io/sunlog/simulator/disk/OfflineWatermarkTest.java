@@ -5,6 +5,7 @@ import static io.sunlog.simulator.disk.ExternalWatermarkTest.openStorage;
 import static io.sunlog.simulator.disk.ExternalWatermarkTest.writeLog;
 import static io.sunlog.simulator.disk.StorageFixture.createEntries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.LocalFileSystem;
@@ -76,7 +77,7 @@ class OfflineWatermarkTest {
   @ParameterizedTest
   @ValueSource(strings = {"sunlog-!first", "sunlog-~last"})
   void inspectionFindsARollbackBesideAnOlderWatermark(String name) throws IOException {
-    Path watermark = listFiles(listFiles(runtimeParent).getFirst()).getFirst();
+    Path watermark = listFiles(listFiles(runtimeParent).getFirst()).getLast();
     Path otherDirectory = Files.createDirectory(runtimeParent.resolve(name));
     Files.copy(watermark, otherDirectory.resolve(watermark.getFileName()));
     Path snapshot = copyDirectory(current, "snapshot");
@@ -93,13 +94,32 @@ class OfflineWatermarkTest {
     try (Storage storage = startReplica(current)) {
       writeLog(storage, createVoter(1, 1), List.of());
       Path runtimeDirectory = listFiles(runtimeParent).getFirst();
-      Files.delete(listFiles(runtimeDirectory).getFirst());
+      for (Path file : listFiles(runtimeDirectory)) {
+        Files.delete(file);
+      }
       Files.delete(runtimeDirectory);
 
       writeLog(storage, createVoter(1, 1), List.of());
     }
 
     assertRollback(older);
+  }
+
+  /** LOSS-302. */
+  @Test
+  void runningCloneCannotWriteTheWatermark() throws IOException {
+    Path cloneDirectory = copyDirectory(current, "clone");
+    try (Storage original = startReplica(current);
+        Storage clone = startReplica(cloneDirectory)) {
+      writeLog(original, createVoter(1, 1), List.of());
+      Path beforeSale = copyDirectory(current, "before-sale");
+      writeLog(original, null, createEntries(5, 5));
+
+      assertThatIOException()
+          .isThrownBy(() -> writeLog(clone, createVoter(1, 1), List.of()))
+          .withMessageContaining("a running copy of this replica has locked it");
+      assertRollback(beforeSale);
+    }
   }
 
   private Path copyDirectory(Path source, String name) throws IOException {
@@ -137,7 +157,7 @@ class OfflineWatermarkTest {
 
   private static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
-      return paths.toList();
+      return paths.sorted().toList();
     }
   }
 }

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     need not contain it.
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
- * @param watermarkValid whether the watermark outside the volume exists, and the disk has reached
- *     it. Only a voter creates it
+ * @param watermarkValid whether the watermark outside the volume is current, and the disk has
+ *     reached it. Only a voter creates it
  * @param epoch the copy of the metadata's epoch outside the log, or {@link Epoch#NONE}
  */
 public record RecoveredState(

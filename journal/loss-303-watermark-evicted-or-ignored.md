@@ -1,0 +1,17 @@
+# LOSS-303: a rollback without a reboot found no watermark
+
+**Found by** a review of the journal, and shown on real processes by an independent tester (both models).
+
+**Symptom.** Both holders of a sale were killed, one was rolled back, and the seat was sold again, in three ways.
+
+| Way | Cause | Fix |
+|---|---|---|
+| 1,024 newer watermarks on the machine | Each start deleted all but the newest 1,024 | The cleanup is gone. Nothing shows whether a stopped directory will return |
+| The start is the upgrade from 30b2e9ac | Its marks were not read | `LegacyMark` reads the mark of a directory whose `identity` has version 3 or less (a first version asked for exactly 3, but that release usually wrote 2). The start that replaces `identity` has recorded the damage before |
+| Two logs of cffc894 or e15b2a44 with equal ids, by reasoning | They share one file until they get a random id | The lock and the rule of [LOSS-302](loss-302-clone-replaces-the-watermark.md) |
+
+Evicting by age, or only when the file system is full, has the same fault as the count. Without a cleanup each replica of each log takes 8 KiB until the next reboot, so a container's 64 MiB hold 8,000. A full directory stops the next new replica, and loses nothing.
+
+30b2e9ac's files `latest-*` and `outdated-mark` are still not read. They made a directory count as a copy after it was replaced by another, or after a mark could not be written.
+
+**Tests.** `RuntimeDirectoryTest.deletesNoWatermark`, which replaces the test of the cleanup; `ReleasedMarkTest`, on a directory and a mark that 30b2e9ac wrote; `WatermarkTest.test_rollback_just_before_the_upgrade` on real processes.
