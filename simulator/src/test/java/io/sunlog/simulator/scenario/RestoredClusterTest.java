@@ -82,7 +82,8 @@ class RestoredClusterTest extends Scenario {
     assertThat(Stream.of(TOKYO_1, SEOUL).map(replica -> getReplica(replica).getStopReason()))
         .anySatisfy(reason -> assertThat(reason).contains("restore a backup on one replica only"));
     getReplica(SEOUL).wipeDisk();
-    applyToReplicas(SimulatedReplica::restartProcess, TOKYO_1, SEOUL);
+    getReplica(SEOUL).startProcess();
+    restoreBackup(TOKYO_1, RESTORED_POSITION);
     cluster.awaitReady();
   }
 
