@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,12 @@ final class Session {
   /** Returns the index of the result with the lowest sequence, or {@link Long#MAX_VALUE}. */
   long getFirstResultIndex() {
     return resultCount == 0 ? Long.MAX_VALUE : getLong(startOffset + INDEX);
+  }
+
+  void forEachResultIndex(LongConsumer consumer) {
+    for (int offset = startOffset; offset < endOffset; offset = getNextOffset(offset)) {
+      consumer.accept(getLong(offset + INDEX));
+    }
   }
 
   /** Drops the leading results that were executed up to {@code index}. */

@@ -14,7 +14,7 @@ final class SessionPage implements Snapshot {
   static final int SLOT_COUNT = 64;
 
   /** A length byte, and a session with two usual results. */
-  private static final int CELL_BYTES = 128;
+  static final int CELL_BYTES = 128;
 
   private static final int CACHE_LINE_BYTES = 64;
 

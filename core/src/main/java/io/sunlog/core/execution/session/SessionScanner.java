@@ -18,11 +18,16 @@ final class SessionScanner {
   /** The buffer grows by at most this much ahead of the input, whatever a length field says. */
   private static final int MAX_READ_BYTES = 64 << 10;
 
+  /** The index's record and buckets, and the arrays that sort the slots. */
+  private static final int SLOT_HEAP_BYTES = 64;
+
   private final DataInputStream input;
   private ByteBuffer bytes = ByteBuffer.allocate(0);
   private int byteCount;
   private long lastUsedIndex;
   private long resultBytes;
+  private long sessionCount;
+  private long peakHeapBytes;
 
   SessionScanner(DataInputStream input) {
     this.input = input;
@@ -32,6 +37,7 @@ final class SessionScanner {
   @Nullable ClientId scanSlot() throws IOException {
     int flagOffset = readBytes(1);
     lastUsedIndex = 0;
+    peakHeapBytes += SLOT_HEAP_BYTES;
     if (bytes.get(flagOffset) == 0) {
       return null;
     }
@@ -44,6 +50,13 @@ final class SessionScanner {
     for (int remaining = count < 0 ? ~count : count; remaining > 0; remaining--) {
       resultBytes += Session.RESULT_OVERHEAD_BYTES + readField(Session.LENGTH);
     }
+    sessionCount++;
+    int sessionBytes = byteCount - offset;
+    // A cell, and an array with a spare quarter for a session that exceeds it.
+    long liveBytes =
+        SessionPage.CELL_BYTES
+            + (sessionBytes < SessionPage.CELL_BYTES ? 0 : sessionBytes * 5L / 4);
+    peakHeapBytes += 2 * liveBytes;
     return new ClientId(bytes.getLong(offset), bytes.getLong(offset + Long.BYTES));
   }
 
@@ -55,6 +68,20 @@ final class SessionScanner {
   /** Returns the sum of {@link Session#getResultBytes} over all passed slots. */
   long getResultBytes() {
     return resultBytes;
+  }
+
+  long getSessionCount() {
+    return sessionCount;
+  }
+
+  /** Returns the heap of the passed slots once each has changed, beside the snapshot's copy. */
+  long getPeakHeapBytes() {
+    return peakHeapBytes;
+  }
+
+  /** Forgets the bytes of the slots since the last {@link #takeBytes}. */
+  void discardBytes() {
+    byteCount = 0;
   }
 
   /** Returns the bytes of the slots since the last call. */
@@ -80,7 +107,9 @@ final class SessionScanner {
   /** Appends {@code length} bytes of the input, and returns their offset. */
   private int readBytes(int length) throws IOException {
     if (length > bytes.capacity() - byteCount) {
-      bytes = ByteBuffer.wrap(Arrays.copyOf(bytes.array(), 2 * (byteCount + length)));
+      // One page can have most of the table, so the buffer grows no faster than a session.
+      int neededBytes = byteCount + length;
+      bytes = ByteBuffer.wrap(Arrays.copyOf(bytes.array(), neededBytes + neededBytes / 4));
     }
     input.readFully(bytes.array(), byteCount, length);
     byteCount += length;

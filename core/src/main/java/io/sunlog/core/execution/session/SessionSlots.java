@@ -52,7 +52,14 @@ final class SessionSlots {
 
   /** The caller must not modify the result. */
   @Nullable Session findSession(int slot) {
-    return getPage(slot / PAGE_SLOTS).readSession(slot % PAGE_SLOTS, buffer);
+    int pageIndex = slot / PAGE_SLOTS;
+    // A smaller budget leaves whole pages free, which take a byte for each slot until decoded.
+    if (pages.get(pageIndex) == null
+        && ((EncodedPage) parts.get(pageIndex)).bytes.length == PAGE_SLOTS
+        && slotCount / PAGE_SLOTS > pageIndex) {
+      return null;
+    }
+    return getPage(pageIndex).readSession(slot % PAGE_SLOTS, buffer);
   }
 
   long prefetchSession(int slot) {

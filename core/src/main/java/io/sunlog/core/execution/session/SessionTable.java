@@ -4,12 +4,14 @@ import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.memory.HeapShares;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -46,6 +48,12 @@ public final class SessionTable {
   /** Before it, dropping a result also expired the earlier sequences that had not arrived. */
   private static final int FIRST_PROTOCOL_WITH_SKIPPED_SEQUENCES = 4;
 
+  /** Before it, the indexes that a restore has skipped counted toward the results' age. */
+  private static final int FIRST_PROTOCOL_WITH_RESTORED_AGES = 5;
+
+  /** The heap that a start needs besides the sessions, at least. */
+  private static final long MIN_OTHER_HEAP_BYTES = 64 << 20;
+
   /** How a client's entry was applied, and the index of the execution that gave {@code result}. */
   public record Execution(AppliedEntry.Disposition disposition, long index, byte[] result) {}
 
@@ -61,6 +69,7 @@ public final class SessionTable {
   private long maxResultBytes;
   private long oldResultEntryCount;
   private boolean keepsSkippedSequences = true;
+  private boolean ignoresSkippedIndexes = true;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedSum;
@@ -92,6 +101,7 @@ public final class SessionTable {
    */
   public void enableProtocol(int protocol) {
     keepsSkippedSequences = protocol >= FIRST_PROTOCOL_WITH_SKIPPED_SEQUENCES;
+    ignoresSkippedIndexes = protocol >= FIRST_PROTOCOL_WITH_RESTORED_AGES;
   }
 
   public long getModelledBytes() {
@@ -208,6 +218,8 @@ public final class SessionTable {
   /**
    * Each session keeps its slot, so that the next snapshot can share the unchanged pages. A page is
    * decoded at its first use.
+   *
+   * @throws IOException also if the sessions of a larger heap do not fit in that of {@code limits}
    */
   public static SessionTable restoreSnapshot(DataInputStream input, Limits limits)
       throws IOException {
@@ -219,6 +231,9 @@ public final class SessionTable {
     int freeSlotCount = 0;
     for (int slot = 0; slot < slotCount; slot++) {
       ClientId id = scanner.scanSlot();
+      if (exceedsHeap(scanner, limits.heapBytes())) {
+        throw describeNeededHeap(scanner, slotCount - slot - 1, limits.heapBytes());
+      }
       freeSlotCount += id == null ? 1 : 0;
       // Equal placeholders would share one hash chain, which each removal traverses.
       table.slotsById.addId(id == null ? new ClientId(PLACEHOLDER_ISSUE_INDEX, slot) : id);
@@ -236,6 +251,36 @@ public final class SessionTable {
       table.slotsById.removeOldest();
     }
     return table;
+  }
+
+  /**
+   * Only an entry can lower the budget, and the replay before it may change every session. So a
+   * table that is over this heap's budget must fit as it is.
+   */
+  private static boolean exceedsHeap(SessionScanner scanner, long heapBytes) {
+    return heapBytes > MIN_OTHER_HEAP_BYTES
+        && computeNeededHeap(scanner) > heapBytes
+        && SESSION_OVERHEAD_BYTES * scanner.getSessionCount() + scanner.getResultBytes()
+            > HeapShares.computeBudget(0, heapBytes).sessionBytes();
+  }
+
+  private static long computeNeededHeap(SessionScanner scanner) {
+    long sessionBytes = scanner.getPeakHeapBytes();
+    return sessionBytes + Math.max(MIN_OTHER_HEAP_BYTES, sessionBytes / 3);
+  }
+
+  private static IOException describeNeededHeap(
+      SessionScanner scanner, int remainingSlotCount, long heapBytes) throws IOException {
+    for (int slot = 0; slot < remainingSlotCount; slot++) {
+      scanner.discardBytes();
+      var _ = scanner.scanSlot();
+    }
+    // The JVM reports a few percent less than -Xmx under some collectors.
+    long neededMebibytes = Math.ceilDiv(computeNeededHeap(scanner) * 9 / 8, 1 << 20);
+    return new IOException(
+        ("the kept results of %d client ids need a larger heap than %d MiB. Start with -Xmx%dm,"
+             + " which lowers their budget; a smaller heap fits after the next write and snapshot")
+            .formatted(scanner.getSessionCount(), heapBytes >> 20, neededMebibytes));
   }
 
   /** Returns the slots in ascending order of their non-negative {@code keys}, by a radix sort. */
@@ -301,10 +346,35 @@ public final class SessionTable {
             .mapToLong(this::getFirstResultIndex)
             .min()
             .orElseThrow();
-    long throughIndex = oldestIndex + (index - oldestIndex) / 8;
+    long throughIndex = oldestIndex + countIndexes(oldestIndex, index) / 8;
     for (int slot = 0; slot < slots.getSlotCount(); slot++) {
       dropResultsThrough(slot, throughIndex);
     }
+  }
+
+  /** Returns the distance between two results, without the indexes that a restore has skipped. */
+  private long countIndexes(long oldestIndex, long index) {
+    if (!ignoresSkippedIndexes || index - oldestIndex < IndexRanges.MIN_GAP) {
+      return index - oldestIndex;
+    }
+    LongSummaryStatistics restored = new LongSummaryStatistics();
+    LongSummaryStatistics present = new LongSummaryStatistics();
+    restored.accept(oldestIndex);
+    present.accept(index);
+    for (int slot = 0; slot < slots.getSlotCount(); slot++) {
+      Session session = slots.findSession(slot);
+      if (session != null) {
+        session.forEachResultIndex(
+            resultIndex -> {
+              if (resultIndex - oldestIndex < IndexRanges.MIN_GAP) {
+                restored.accept(resultIndex);
+              } else if (index - resultIndex < IndexRanges.MIN_GAP) {
+                present.accept(resultIndex);
+              }
+            });
+      }
+    }
+    return restored.getMax() - oldestIndex + index - present.getMin();
   }
 
   private long getFirstResultIndex(int slot) {

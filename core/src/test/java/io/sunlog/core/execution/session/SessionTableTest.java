@@ -1,7 +1,9 @@
 package io.sunlog.core.execution.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.IndexRanges;
@@ -13,12 +15,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionTableTest {
   private static final Limits LIMITS =
@@ -190,8 +192,71 @@ class SessionTableTest {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-264", withExceptions = AssertionError.class)
   void byteLimitDropsOnlyTheOldestResultsOfARestore() {
+    exceedByteLimitAfterARestore();
+
+    assertThat(applyCommand(FIRST, 1)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+    assertThat(applyCommand(FIRST, 4)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
+  }
+
+  @Test
+  void protocol4DropsAllResultsOfARestore() {
+    table.enableProtocol(4);
+
+    exceedByteLimitAfterARestore();
+
+    assertThat(applyCommand(FIRST, 4)).isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
+  }
+
+  /** CRASH-355: the start, or the first command, ended with an OutOfMemoryError. */
+  @Test
+  void tableOfALargerHeapIsRefusedWithTheHeapThatItNeeds() throws IOException {
+    table = new SessionTable(Limits.DEFAULT);
+    byte[] command = new byte[10_000];
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      for (int client = 0; client < 100; client++) {
+        applyCommand(new ClientId(1, client), sequence, 0, command);
+      }
+    }
+    byte[] snapshot = writeSnapshot(table);
+
+    assertThatThrownBy(() -> restoreTable(snapshot, 96 << 20))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("100 client ids need a larger heap than 96 MiB")
+        .hasMessageContaining("-Xmx126m");
+    assertThat(restoreTable(snapshot, 120 << 20).getModelledBytes())
+        .isEqualTo(table.getModelledBytes());
+  }
+
+  @Test
+  void freePagesOfARestoredTableStayEncoded() throws IOException {
+    int slotCount = 100_000;
+    table = new SessionTable(Limits.DEFAULT);
+    for (int client = 0; client < slotCount; client++) {
+      applyCommand(new ClientId(client, 0), 1);
+    }
+    table.setMemoryBudget(32 << 10);
+    ClientId last = new ClientId(slotCount - 1, 0);
+    applyCommand(last, 2);
+    table = restoreTable(writeSnapshot(table), 256 << 20);
+    table.setMemoryBudget(32 << 10);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+
+    // The byte limit makes this visit every slot.
+    applyCommand(last, 3, 0, new byte[15_000]);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBytes)
+        .isLessThan((long) slotCount * SessionPage.CELL_BYTES / 4);
+  }
+
+  private static SessionTable restoreTable(byte[] snapshot, long heapBytes) throws IOException {
+    return SessionTable.restoreSnapshot(
+        new DataInputStream(new ByteArrayInputStream(snapshot)),
+        Limits.DEFAULT.withHeapBytes(heapBytes));
+  }
+
+  private void exceedByteLimitAfterARestore() {
     for (long sequence = 1; sequence <= 4; sequence++) {
       applyCommand(FIRST, sequence);
     }
@@ -200,8 +265,6 @@ class SessionTableTest {
 
     // One dropped result makes room for this one.
     applyCommand(new ClientId(lastIndex, 44), 1, 0, new byte[700]);
-
-    assertThat(applyCommand(FIRST, 4)).isEqualTo(AppliedEntry.Disposition.DUPLICATE);
   }
 
   @Test
