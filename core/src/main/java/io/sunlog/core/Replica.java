@@ -75,6 +75,7 @@ import io.sunlog.core.transfer.CatchUp;
 import io.sunlog.core.transfer.Downloader;
 import io.sunlog.core.transfer.FeedHistory;
 import io.sunlog.core.transfer.LogTailExchange;
+import io.sunlog.core.transfer.OwnTailComparison;
 import io.sunlog.core.transfer.SnapshotOfferGate;
 import io.sunlog.core.transfer.SnapshotReceiver;
 import io.sunlog.core.transfer.UnitRepairer;
@@ -263,7 +264,8 @@ public final class Replica {
             new GatewayIntake(context, loadMeter, scopeMeter),
             downloader,
             uploader.getBuffers());
-    offerGate = new SnapshotOfferGate(context, local, follower, revertDetector, applier);
+    var ownTail = new OwnTailComparison(context, local, follower, downloader, catchUp::isUrgent);
+    offerGate = new SnapshotOfferGate(context, local, follower, revertDetector, ownTail, applier);
     feedHistory =
         new FeedHistory(
             context,

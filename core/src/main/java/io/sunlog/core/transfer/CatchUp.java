@@ -209,6 +209,11 @@ public final class CatchUp {
     }
   }
 
+  /** Returns whether commits or an election wait for the present catch-up. */
+  public boolean isUrgent() {
+    return urgent;
+  }
+
   private boolean isReceivingSnapshot() {
     return snapshotReceiver.getDownload() != null || snapshotReceiver.isInstalling();
   }

@@ -24,6 +24,7 @@ public final class SnapshotOfferGate {
   private final LocalState local;
   private final Follower follower;
   private final RevertDetector revertDetector;
+  private final OwnTailComparison ownTail;
   private final Applier applier;
 
   /** For each peer, a committed position from its last heartbeat reply. */
@@ -42,12 +43,14 @@ public final class SnapshotOfferGate {
       LocalState local,
       Follower follower,
       RevertDetector revertDetector,
+      OwnTailComparison ownTail,
       Applier applier) {
     this.context = context;
     sinceRequest = context.createStopwatch();
     this.local = local;
     this.follower = follower;
     this.revertDetector = revertDetector;
+    this.ownTail = ownTail;
     this.applier = applier;
     termEnds = new LogPosition[local.metadata().getReplicaCount()];
     Arrays.fill(termEnds, LogPosition.ORIGIN);
@@ -73,6 +76,7 @@ public final class SnapshotOfferGate {
 
   public void flush() {
     if (pendingHandler != null
+        && ownTail.advanceComparison()
         && !isAwaitingTermEnds()
         && applier.getAppliedIndex() >= applier.getApplicableIndex()
         && local.disk().getFeed().isWrittenThrough(applier.getApplicableIndex())) {
@@ -131,7 +135,9 @@ public final class SnapshotOfferGate {
 
   /** A position proves nothing about an entry that a reverted leader may have written again. */
   private void commitCommonPrefix(LogPosition committed) {
-    if (!revertDetector.mayHaveForkedIn(committed.term())) {
+    if (revertDetector.mayHaveForkedIn(committed.term())) {
+      ownTail.recordCommit(committed);
+    } else {
       follower.commitProvenEntries(committed);
     }
   }

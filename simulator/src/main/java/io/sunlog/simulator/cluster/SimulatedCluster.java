@@ -450,8 +450,8 @@ public final class SimulatedCluster {
 
   /**
    * Lets entries be absent from all feeds, because the more than {@code f} {@code damagedReplicas}
-   * have not fetched their feeds yet. This excludes the entries that another running replica
-   * stores, and those after {@code maxIndex}.
+   * have not fetched their feeds yet. This excludes the entries that another replica stores, even
+   * if it is stopped, and those after {@code maxIndex}.
    */
   public void acceptFeedLoss(int damagedReplicas, long maxIndex) {
     List<AppliedEntry> applied = getAppliedEntries();
@@ -461,8 +461,8 @@ public final class SimulatedCluster {
     IndexSet indexes =
         IndexSet.ofRange(1, Math.min(maxIndex, applied.getLast().entry().getIndex()));
     for (SimulatedReplica replica : replicas) {
-      if (replica.isRunning() && !ReplicaSets.contains(damagedReplicas, replica.getIndex())) {
-        indexes = indexes.withoutIndexes(replica.getFeedCoverage().stored());
+      if (!ReplicaSets.contains(damagedReplicas, replica.getIndex())) {
+        indexes = indexes.withoutIndexes(replica.findRecoverableIndexes(applied));
       }
     }
     losableFeedIndexes = losableFeedIndexes.withIndexes(indexes);

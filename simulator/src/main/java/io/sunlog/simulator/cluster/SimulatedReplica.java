@@ -2,7 +2,9 @@ package io.sunlog.simulator.cluster;
 
 import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.FeedCoverage;
+import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.TuningPolicy;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,6 +48,7 @@ public final class SimulatedReplica {
   private MemoryFileSystem fileSystem;
   private MemoryFileSystem runtimeDirectory = new MemoryFileSystem(0);
   private @Nullable ReplicaProcess process;
+  private FeedCoverage coverageAtStop = FeedCoverage.EMPTY;
   private @Nullable String stopReason;
   private @Nullable TuningPolicy configuredPolicy;
   private Instant storageTime = Instant.EPOCH;
@@ -116,6 +120,20 @@ public final class SimulatedReplica {
 
   public FeedCoverage getFeedCoverage() {
     return getRunningProcess().getFeedCoverage();
+  }
+
+  /**
+   * Returns the indexes of {@code applied} that the feed has, or that it can compute from the
+   * durable log. The process need not run.
+   */
+  IndexSet findRecoverableIndexes(List<AppliedEntry> applied) {
+    FeedCoverage coverage = isRunning() ? getFeedCoverage() : coverageAtStop;
+    long durableIndex = diskMonitor.findDurableIndex(applied);
+    IndexSet stored =
+        isRunning()
+            ? coverage.stored()
+            : coverage.stored().intersectWith(IndexSet.ofRange(1, durableIndex));
+    return stored.withIndexes(IndexSet.ofRange(coverage.lastIndex() + 1, durableIndex));
   }
 
   /** Defers retention from {@code fromIndex} on, as a backup does. */
@@ -221,6 +239,7 @@ public final class SimulatedReplica {
     traceFault("kill");
     clock.setState(MachineClock.State.RUNNING);
     if (process != null) {
+      coverageAtStop = process.getFeedCoverage();
       process.stopProcess();
       process = null;
     }

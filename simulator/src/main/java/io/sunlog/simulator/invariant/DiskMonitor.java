@@ -1,10 +1,12 @@
 package io.sunlog.simulator.invariant;
 
 import io.sunlog.core.model.disk.RecoveredState;
+import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.simulator.invariant.InvariantViolation.Kind;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,20 @@ public final class DiskMonitor {
   /** Returns false from the loss of data, and for a new disk, until the replica has caught up. */
   public boolean isIntact() {
     return condition == Condition.INTACT && !altered && !copied;
+  }
+
+  /** Returns the last index at which the durable log has the entry that {@code applied} has. */
+  public long findDurableIndex(List<AppliedEntry> applied) {
+    EntryNode node = durableLog;
+    for (AppliedEntry record : applied.reversed()) {
+      if (node != null) {
+        node = node.findAncestor(record.entry().getIndex());
+        if (node.position.equals(record.entry().getPosition())) {
+          return node.getIndex();
+        }
+      }
+    }
+    return 0;
   }
 
   public void observeAlteration(Alteration alteration) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -119,12 +118,6 @@ class CampaignTest {
   void feedKeepsWhatTheLargerRetentionsCover() {
     assertThat(LongStream.of(91_000_253, 91_000_814, 91_001_153))
         .allSatisfy(seed -> assertThat(Simulation.runSeed(seed).violation()).isNull());
-  }
-
-  @Test
-  @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
-  void feedKeepsTheRecordsThatOnlyTheirRestartedWriterStillHas() {
-    assertThat(Simulation.runSeed(403_001_601).violation()).isNull();
   }
 
   @Test

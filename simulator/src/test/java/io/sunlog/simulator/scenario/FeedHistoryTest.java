@@ -45,24 +45,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FeedHistoryTest extends Scenario {
   private static final int SNAPSHOT_INTERVAL_BYTES = 4 << 10;
 
+  static final Limits FREQUENT_SNAPSHOTS =
+      new Limits.Builder()
+          .setSessionWindow(64)
+          .setMaxSessionCount(4)
+          .setMaxSessionBytes(1 << 20)
+          .setMaxPendingRequests(256)
+          .setMaxBatchBytes(4096)
+          .setMaxBacklogBytes(128 << 10)
+          .setLogCacheBytes(1024)
+          .setSnapshotIntervalBytes(SNAPSHOT_INTERVAL_BYTES)
+          .setSnapshotChunkBytes(4096)
+          .build();
+
   private final SplittableRandom random = new SplittableRandom(1);
   private long saleIndex;
 
   @BeforeEach
   void useFrequentSnapshots() {
     useShortLinks();
-    builder.setLimits(
-        new Limits.Builder()
-            .setSessionWindow(64)
-            .setMaxSessionCount(4)
-            .setMaxSessionBytes(1 << 20)
-            .setMaxPendingRequests(256)
-            .setMaxBatchBytes(4096)
-            .setMaxBacklogBytes(128 << 10)
-            .setLogCacheBytes(1024)
-            .setSnapshotIntervalBytes(SNAPSHOT_INTERVAL_BYTES)
-            .setSnapshotChunkBytes(4096)
-            .build());
+    builder.setLimits(FREQUENT_SNAPSHOTS);
   }
 
   @Test
