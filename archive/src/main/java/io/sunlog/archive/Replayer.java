@@ -12,6 +12,7 @@ import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.node.NodeConfiguration;
 import io.sunlog.node.Restorer;
 import io.sunlog.node.StateMachineGuard;
+import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachineFactory;
@@ -53,7 +54,7 @@ final class Replayer {
       StateMachineFactory factory,
       NodeConfiguration configuration) {
     this.configuration = configuration;
-    loader = new StateLoader(factory, configuration.limits());
+    loader = new StateLoader(factory, configuration.limits(), SpillFiles.inTemporaryDirectory());
     this.archive = archive;
     this.header = header;
     this.plan = plan;

@@ -58,9 +58,11 @@ final class BlockedSeats {
     if (part == null) {
       long[] capturedBits = bits;
       part =
-          output ->
-              SnapshotPart.BLOCKED_SEATS.writePart(
-                  output, new ByteWriter().writeIds(capturedBits).toByteArray());
+          SizedPart.createPart(
+              (long) Long.BYTES * bits.length,
+              output ->
+                  SnapshotPart.BLOCKED_SEATS.writePart(
+                      output, new ByteWriter().writeIds(capturedBits).toByteArray()));
     }
     return part;
   }

@@ -12,12 +12,17 @@ import java.util.TreeSet;
 
 /** Answers one query for a buyer's orders in all events. */
 record BuyerOrders(EventStore store, ListBuyerOrders query) {
-  /** Returns the units to load next: first the index's, and then the page's events. */
+  /**
+   * Returns the units to load next: first the index's, and then all of the page's events, so that
+   * the resident ones stay while the others are loaded.
+   */
   List<String> findLoads() {
     List<String> indexed = store.getOrderIndex().findEvents(createSearch());
-    return indexed == null
-        ? List.of(createSearch().formatUnit())
-        : selectPageEvents(listCandidates(indexed)).stream().filter(store::needsLoad).toList();
+    if (indexed == null) {
+      return List.of(createSearch().formatUnit());
+    }
+    List<String> eventIds = selectPageEvents(listCandidates(indexed));
+    return eventIds.stream().anyMatch(store::needsLoad) ? eventIds : List.of();
   }
 
   /** Only the thread that applies commands may call it. */

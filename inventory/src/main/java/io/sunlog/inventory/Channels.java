@@ -21,6 +21,9 @@ final class Channels {
   /** The bits of a channel's number. */
   private static final int PLANE_COUNT = 6;
 
+  /** The heap of a {@link ChannelSettings} with the longest name. */
+  private static final int SETTINGS_BYTES = 256;
+
   private final List<ChannelSettings> settings = new ArrayList<>(List.of(ChannelSettings.PUBLIC));
   private final AccessCodes codes = new AccessCodes();
 
@@ -193,11 +196,14 @@ final class Channels {
       List<ChannelSettings> capturedSettings = List.copyOf(settings.subList(1, settings.size()));
       long[] capturedPlanes = planes;
       part =
-          output -> {
-            ByteWriter writer = new ByteWriter();
-            writer.writeList(capturedSettings, item -> item.writeTo(writer));
-            SnapshotPart.CHANNELS.writePart(output, writer.writeIds(capturedPlanes).toByteArray());
-          };
+          SizedPart.createPart(
+              (long) Long.BYTES * planes.length + (long) SETTINGS_BYTES * getCount(),
+              output -> {
+                ByteWriter writer = new ByteWriter();
+                writer.writeList(capturedSettings, item -> item.writeTo(writer));
+                SnapshotPart.CHANNELS.writePart(
+                    output, writer.writeIds(capturedPlanes).toByteArray());
+              });
     }
     parts.add(part);
     codes.capturePages(parts);

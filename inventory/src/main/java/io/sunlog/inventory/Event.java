@@ -78,7 +78,8 @@ final class Event {
   private @Nullable GroupLimit groupLimit;
 
   Event(EventSettings definition, SeatLayout layout, ExpirySchedule schedule) {
-    id = definition.eventId();
+    // The order index and the expiry schedule keep the id, and must not keep one for each load.
+    id = definition.eventId().intern();
     maxSeatsPerBuyer = definition.maxSeatsPerBuyer();
     this.schedule = schedule;
     definitionBytes = MemoryModel.computeEventBytes(layout.getPlan());

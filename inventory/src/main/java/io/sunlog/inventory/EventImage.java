@@ -1,6 +1,8 @@
 package io.sunlog.inventory;
 
 import io.sunlog.statemachine.Snapshot;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -13,20 +15,35 @@ import org.jspecify.annotations.Nullable;
 final class EventImage {
   /** The parts of one resident event, by the objects that {@link Event#captureParts} returns. */
   static final class PartTable {
-    /** Shared by all new tables, and never modified. */
-    private static final IdentityHashMap<Snapshot, EventPart> NO_PARTS = new IdentityHashMap<>(0);
+    /** An object that the event has replaced must not keep its heap. */
+    private static final class Row extends WeakReference<Snapshot> {
+      final EventPart part;
 
-    private IdentityHashMap<Snapshot, EventPart> partsByObject = NO_PARTS;
+      Row(Snapshot object, EventPart part) {
+        super(object);
+        this.part = part;
+      }
+    }
 
-    /** {@code parts} have the bytes of {@code objects}, in the same order. */
-    synchronized void setParts(List<Snapshot> objects, List<EventPart> parts) {
-      partsByObject = new IdentityHashMap<>(objects.size());
+    private List<Row> rows = List.of();
+
+    /** Takes those of {@code parts} that are stored. They have the bytes of {@code objects}. */
+    synchronized void setStoredParts(List<Snapshot> objects, List<EventPart> parts) {
+      setParts(objects, parts);
+      rows.removeIf(row -> !row.part.isStored());
+    }
+
+    private void setParts(List<Snapshot> objects, List<EventPart> parts) {
+      rows = new ArrayList<>(objects.size());
       for (int index = 0; index < objects.size(); index++) {
-        partsByObject.put(objects.get(index), parts.get(index));
+        rows.add(new Row(objects.get(index), parts.get(index)));
       }
     }
 
     private synchronized List<EventPart> resolveParts(List<Snapshot> objects) {
+      IdentityHashMap<@Nullable Snapshot, EventPart> partsByObject =
+          new IdentityHashMap<>(rows.size());
+      rows.forEach(row -> partsByObject.put(row.get(), row.part));
       List<EventPart> parts =
           objects.stream()
               .map(
@@ -46,6 +63,9 @@ final class EventImage {
   /** Computing checksums takes this lock, so that {@link #collectParts} never waits for it. */
   private final Object resolutionLock = new Object();
 
+  /** Images that have the same state in another form share this object. */
+  private Object version = resolutionLock;
+
   private @Nullable Event uncollectedEvent;
   private @Nullable PartTable table;
   private @Nullable Collected collected;
@@ -63,6 +83,24 @@ final class EventImage {
   /** Defers the encoding and the checksum of {@code run}. */
   EventImage(OrderIndexRun run) {
     collected = new Collected(run.createSummary(), List.of(run), new PartTable());
+  }
+
+  /** Returns an image of the same version, whose {@code parts} have the same bytes. */
+  EventImage withParts(List<EventPart> parts) {
+    EventImage image = new EventImage(getEntry().summary(), parts);
+    image.version = version;
+    return image;
+  }
+
+  /** Returns an image of the same version, which reads {@code event} instead of these parts. */
+  EventImage withEvent(Event event, PartTable eventParts) {
+    EventImage image = new EventImage(event, eventParts);
+    image.version = version;
+    return image;
+  }
+
+  Object getVersion() {
+    return version;
   }
 
   /** Ends the image's dependence on the event, which may then change. */

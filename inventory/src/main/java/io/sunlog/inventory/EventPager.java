@@ -1,6 +1,7 @@
 package io.sunlog.inventory;
 
 import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.SpillFile;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StoredBytes;
 import io.sunlog.statemachine.StoredUnit;
@@ -11,14 +12,22 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inventory's pager. A unit is an event, named by its id, a search of the order index, or an
- * answer of {@link ColdReservations}.
+ * The inventory's pager. A unit is an event, named by its id, a search of the order index, an
+ * answer of {@link ColdReservations}, or room for unsaved parts.
  */
 record EventPager(EventStore store, ColdReservations reservations, Inventory inventory)
     implements Pager {
+  /** Each load spills first, so this unit needs only a name that no event has. */
+  private static final String SPILL_UNIT = "!spill";
+
   @Override
   public void setResidentLimit(long limitBytes) {
     store.setResidentLimit(limitBytes);
+  }
+
+  @Override
+  public void setSpillFile(SpillFile file) {
+    store.getEvictedChanges().setSpillFile(file);
   }
 
   @Override
@@ -27,8 +36,18 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
   }
 
   @Override
+  public long getUnsavedBytes() {
+    return store.getAccount().getUnsavedBytes();
+  }
+
+  @Override
+  public long getSpilledBytes() {
+    return store.getEvictedChanges().getSpilledBytes();
+  }
+
+  @Override
   public boolean hasRoom() {
-    return store.hasRoom();
+    return store.getAccount().canPrefetch(store.getResidentBytes(), 0);
   }
 
   @Override
@@ -41,6 +60,9 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
     if (scope == StateMachine.GLOBAL_SCOPE) {
       return false; // The order index is on disk even if all events are resident.
     }
+    if (store.getEvictedChanges().needsSpill()) {
+      return false;
+    }
     return store.isFullyResident()
         || scope == Inventory.NO_EVENT_SCOPE
         || (store.isScopeResident(scope) && !store.getTotals().getGroups().hasMemberOfScope(scope));
@@ -48,7 +70,11 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   @Override
   public List<String> findCommandLoads(byte[] command) {
-    return store.isFullyResident() ? List.of() : selectLoads(inventory.listNeededEvents(command));
+    List<String> eventIds =
+        store.isFullyResident() ? List.of() : selectLoads(inventory.listNeededEvents(command));
+    return eventIds.isEmpty() && store.getEvictedChanges().needsSpill()
+        ? List.of(SPILL_UNIT)
+        : eventIds;
   }
 
   @Override
@@ -80,6 +106,7 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   @Override
   public void loadUnit(String unit) throws IOException {
+    store.getEvictedChanges().spillIfNeeded();
     OrderIndex.Search search = OrderIndex.Search.parseUnit(unit);
     if (search != null) {
       var _ = store.getOrderIndex().loadEvents(search);
@@ -94,6 +121,34 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
   }
 
   @Override
+  public void prefetchUnit(String unit) throws IOException {
+    long eventBytes = store.findModelledBytes(getEventId(unit));
+    if (store.getAccount().reservePrefetch(store.getResidentBytes(), eventBytes)) {
+      try {
+        loadUnit(unit);
+      } finally {
+        store.getAccount().releasePrefetch(eventBytes);
+      }
+    }
+  }
+
+  @Override
+  public void reserveForCommand(byte[] command) {
+    store.reserveForCommand(inventory.listNeededEvents(command));
+  }
+
+  @Override
+  public Optional<Runnable> reserveForQuery(List<String> units) {
+    return store.reserveForQuery(units.stream().map(EventPager::getEventId).toList());
+  }
+
+  /** Returns the event that the load of {@code unit} can make resident, or an id of no event. */
+  private static String getEventId(String unit) {
+    Query.GetReservation query = ColdReservations.parseUnit(unit);
+    return query == null ? unit : query.eventId();
+  }
+
+  @Override
   public void evictUnits() {
     store.evictEvents();
   }
@@ -101,6 +156,16 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
   @Override
   public boolean needsSnapshot() {
     return store.needsSnapshot();
+  }
+
+  @Override
+  public boolean isSnapshotOverdue() {
+    return store.getAccount().isSnapshotOverdue();
+  }
+
+  @Override
+  public void discardState() {
+    store.discardState();
   }
 
   @Override

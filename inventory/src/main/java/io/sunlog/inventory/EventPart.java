@@ -26,6 +26,17 @@ final class EventPart {
     checksum = (hash ^ (hash >>> Integer.SIZE)) * HASH_MULTIPLIER;
   }
 
+  private EventPart(EventPart original, Snapshot content) {
+    length = original.length;
+    checksum = original.checksum;
+    this.content = content;
+  }
+
+  /** Returns a new part with the same bytes, which {@code newContent} writes. */
+  EventPart withContent(Snapshot newContent) {
+    return new EventPart(this, newContent);
+  }
+
   static EventPart measurePart(Snapshot content) {
     CRC32C crc = new CRC32C();
     DataOutputStream output =
@@ -61,6 +72,11 @@ final class EventPart {
 
   Snapshot getContent() {
     return content;
+  }
+
+  /** Returns the heap of the content, which is 0 if that is on disk. */
+  long getHeapBytes() {
+    return content instanceof SizedPart sized ? sized.getHeapBytes() : 0;
   }
 
   boolean isStored() {

@@ -1,7 +1,6 @@
 package io.sunlog.inventory;
 
 import io.sunlog.inventory.Command.CreateEvent;
-import io.sunlog.statemachine.Snapshot;
 import java.io.DataOutputStream;
 import java.io.IOException;
 
@@ -13,7 +12,7 @@ record EventSettings(
     boolean onSale,
     boolean cancelled,
     SaleTimes times)
-    implements Snapshot {
+    implements SizedPart {
   EventSettings(CreateEvent command) {
     this(
         command.eventId(),
@@ -22,6 +21,11 @@ record EventSettings(
         command.onSale(),
         false,
         command.times());
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return MemoryModel.computePlanBytes(plan);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.sunlog.inventory;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ final class EventSlot {
 
   /** The image that the catalog's bytes consist of, or null. */
   @Nullable EventImage storedImage;
+
+  // What EvictedChanges has counted and spilled of the image.
+  long unsavedBytes;
+  long slotBytes;
+  List<SpillSpace.SpilledPart> spilledParts = List.of();
 
   EventSlot(String eventId) {
     this.eventId = eventId;

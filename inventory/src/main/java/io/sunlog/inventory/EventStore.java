@@ -26,25 +26,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * All events: those of the latest stored snapshot, overlaid with a slot for each that is resident
  * or has changed since. The runs of the {@link OrderIndex} follow them, and are never resident. An
- * evicted event keeps in memory only the parts that no snapshot has.
+ * evicted event keeps only the parts that no snapshot has, within the {@link HeapAccount}.
  *
  * <p>The <em>owner</em>, the thread that applies commands, changes and evicts events. Any thread
  * may find and load them. Finding a resident event takes no lock, and no I/O holds the lock.
  */
 final class EventStore {
-  /** A snapshot is due when evicted events keep this part of the limit in memory. */
-  private static final int UNSAVED_LIMIT_DIVISOR = 8;
-
-  private static final long MIN_UNSAVED_LIMIT_BYTES = 1 << 20;
-
-  /** The heap of an {@link EventPart} and its range. */
-  private static final int PART_OVERHEAD_BYTES = 96;
-
-  /** Loads ahead of a use may exceed the limit by this part of it. */
-  private static final int PREFETCH_LIMIT_DIVISOR = 4;
-
-  private static final int QUERY_LOAD_LIMIT_DIVISOR = 8;
-
   /** The source of a load: the {@code image} of a slot, or else a {@code location}. */
   private record Source(
       long fileGeneration, @Nullable EventImage image, Catalog.@Nullable Location location) {}
@@ -55,6 +42,9 @@ final class EventStore {
   private final EventTotals totals = new EventTotals();
   private final OrderIndex orderIndex = new OrderIndex(this);
   private final OrderBackfill backfill = new OrderBackfill(this);
+  private final OpenCaptures captures = new OpenCaptures();
+  private final HeapAccount account = new HeapAccount(captures);
+  private final EvictedChanges evictedChanges = new EvictedChanges(this, account, captures);
 
   /** Only the owner changes it, under the lock. */
   private long captureCount;
@@ -71,13 +61,11 @@ final class EventStore {
   private final SequencedSet<EventSlot> evictionOrder = new LinkedHashSet<>();
 
   private final Set<String> damagedIds = new TreeSet<>();
-  private long unsavedBytes;
 
   /** The captures up to this number lack the latest repair. */
   private long repairCaptureCount;
 
   // Threads read these without the lock.
-  private volatile long limitBytes = Long.MAX_VALUE;
   private volatile long evictedBytes;
   private volatile boolean paging;
   private volatile boolean snapshotNeeded;
@@ -101,6 +89,18 @@ final class EventStore {
 
   EventTotals getTotals() {
     return totals;
+  }
+
+  HeapAccount getAccount() {
+    return account;
+  }
+
+  OpenCaptures getCaptures() {
+    return captures;
+  }
+
+  EvictedChanges getEvictedChanges() {
+    return evictedChanges;
   }
 
   /** Returns the event, or null if none exists. It blocks to load one that is not resident. */
@@ -138,7 +138,10 @@ final class EventStore {
     totals.addEvent(new EventEntry.Summary(event), -1);
     removeResident(slot, event);
     slot.image = null;
-    if (!paging) {
+    slot.storedImage = null;
+    if (paging) {
+      evictedChanges.countSlot(slot);
+    } else {
       removeSlot(slot);
     }
   }
@@ -182,7 +185,27 @@ final class EventStore {
     }
     InventoryCapture capture =
         new InventoryCapture(this, captureCount, appliedIndex, catalog, changes);
-    return paging ? capture : Snapshot.concatenateParts(capture::getParts);
+    if (!paging) {
+      return Snapshot.concatenateParts(capture::getParts);
+    }
+    captures.addCapture(captureCount);
+    return capture;
+  }
+
+  /** Keeps the capture {@code captureNumber} open until the result runs. */
+  Runnable retainCapture(long captureNumber) {
+    captures.retainCapture(captureNumber);
+    return () -> {
+      captures.releaseCapture(captureNumber);
+      evictedChanges.reclaimSpace();
+    };
+  }
+
+  /** Afterwards only the retained captures can read spilled parts. */
+  void discardState() {
+    evictedChanges.stopSpilling(changedSlots.values());
+    captures.endCapturesThrough(Long.MAX_VALUE);
+    evictedChanges.reclaimSpace();
   }
 
   /** Starts from a stored snapshot, whose events have been added to the totals. */
@@ -209,8 +232,9 @@ final class EventStore {
       setCatalog(pages, events);
       for (InventoryCapture.Change change : changes) {
         EventSlot slot = getSlot(change.eventId());
-        slot.storedImage = change.image();
-        if (Objects.equals(slot.image, change.image())) {
+        boolean unchanged = Objects.equals(findVersion(slot.image), findVersion(change.image()));
+        slot.storedImage = unchanged ? slot.image : change.image();
+        if (unchanged) {
           changedSlots.remove(slot.eventId);
           if (slot.resident == null) {
             removeSlot(slot);
@@ -219,7 +243,6 @@ final class EventStore {
       }
       kept = new ArrayList<>(slots.values());
       stored = catalog;
-      unsavedBytes = 0;
       snapshotNeeded = captureNumber <= repairCaptureCount;
     }
     for (EventSlot slot : kept) {
@@ -229,11 +252,29 @@ final class EventStore {
     synchronized (this) {
       fileGeneration++;
     }
+    captures.endCapturesThrough(captureNumber);
+    evictedChanges.reclaimSpace();
   }
 
-  private synchronized void locateStoredParts(EventSlot slot, Catalog.@Nullable Location location) {
-    if (slot.storedImage != null) {
-      EventPart.locateParts(slot.storedImage.getParts(), Objects.requireNonNull(location).bytes());
+  private static @Nullable Object findVersion(@Nullable EventImage image) {
+    return image == null ? null : image.getVersion();
+  }
+
+  private void locateStoredParts(EventSlot slot, Catalog.@Nullable Location location) {
+    EventImage storedImage;
+    synchronized (this) {
+      storedImage = slot.storedImage;
+    }
+    if (storedImage == null) {
+      return;
+    }
+    // After a load, this computes the checksums of the unsaved parts again.
+    List<EventPart> parts = storedImage.getParts();
+    synchronized (this) {
+      EventPart.locateParts(parts, Objects.requireNonNull(location).bytes());
+      if (slot.slotBytes > 0) {
+        evictedChanges.countSlot(slot);
+      }
     }
   }
 
@@ -245,17 +286,13 @@ final class EventStore {
   }
 
   void setResidentLimit(long newLimitBytes) {
-    limitBytes = newLimitBytes;
+    account.setLimit(newLimitBytes);
     paging = true;
   }
 
   /** Other threads than the owner get an estimate. */
   long getResidentBytes() {
     return totals.getEventBytes() - evictedBytes + totals.getIndexBytes();
-  }
-
-  boolean hasRoom() {
-    return getResidentBytes() - limitBytes < limitBytes / PREFETCH_LIMIT_DIVISOR;
   }
 
   boolean isFullyResident() {
@@ -294,9 +331,15 @@ final class EventStore {
     }
   }
 
+  /** Returns the size of the event when it is resident, or 0 if none exists. */
+  long findModelledBytes(String eventId) {
+    EventEntry.Summary summary = findSummary(eventId);
+    return summary == null ? 0 : summary.modelledBytes();
+  }
+
   /** Returns the modelled size of the events that one query may need together. */
   long getQueryLoadLimit() {
-    return isFullyResident() ? Long.MAX_VALUE : limitBytes / QUERY_LOAD_LIMIT_DIVISOR;
+    return isFullyResident() ? Long.MAX_VALUE : account.getQueryPageLimit();
   }
 
   /** {@code run} stays in memory until a snapshot has stored it. */
@@ -351,7 +394,7 @@ final class EventStore {
   }
 
   boolean needsSnapshot() {
-    return snapshotNeeded;
+    return snapshotNeeded || evictedChanges.needsSnapshot();
   }
 
   /** Makes the event resident and returns it, or returns null if none exists. */
@@ -375,10 +418,12 @@ final class EventStore {
     }
   }
 
-  /** Returns if a later snapshot may have replaced the files that {@code failure} is about. */
+  /** Returns if a later snapshot or load may have freed the bytes that {@code failure} is about. */
   private synchronized void throwIfDamaged(String eventId, Source source, IOException failure)
       throws IOException {
-    if (source.fileGeneration() == fileGeneration) {
+    EventSlot slot = slots.get(eventId);
+    if (source.fileGeneration() == fileGeneration
+        && (source.image() == null || (slot != null && source.image().equals(slot.image)))) {
       recordDamage(eventId);
       throw new IOException(
           "event " + eventId + " cannot be loaded: " + failure.getMessage(), failure);
@@ -432,17 +477,22 @@ final class EventStore {
       slot.image = new EventImage(present.location().entry().summary(), parsed.parts());
       slot.storedImage = slot.image;
     }
+    EventImage image = Objects.requireNonNull(slot.image);
     EventImage.PartTable table = new EventImage.PartTable();
-    table.setParts(parsed.objects(), Objects.requireNonNull(slot.image).getParts());
+    table.setStoredParts(parsed.objects(), image.getParts());
+    if (present.location() == null) {
+      // The event has its own copy of the unsaved parts.
+      slot.image = image.withEvent(event, table);
+    }
     makeResident(slot, new EventSlot.Resident(event, table));
-    evictedBytes -= Objects.requireNonNull(slot.image).getEntry().summary().modelledBytes();
+    evictedBytes -= image.getEntry().summary().modelledBytes();
     return event;
   }
 
   /** Returns an object that each change of the event replaces. */
   private static Object getVersion(Source source) {
     return source.location() == null
-        ? Objects.requireNonNull(source.image())
+        ? Objects.requireNonNull(source.image()).getVersion()
         : source.location().page();
   }
 
@@ -451,23 +501,47 @@ final class EventStore {
     if (hasDamage) {
       rewriteDamagedEvents();
     }
-    while (getResidentBytes() > limitBytes) {
+    account.releaseCommand();
+    evictToLimit();
+  }
+
+  /** Evicts until the next command's {@code eventIds} fit. Only the owner may call it. */
+  void reserveForCommand(List<String> eventIds) {
+    account.reserveForCommand(
+        Set.copyOf(eventIds),
+        eventIds.stream().filter(this::needsLoad).mapToLong(this::findModelledBytes).sum());
+    evictToLimit();
+  }
+
+  /** Pins {@code eventIds} until the result runs, and makes room. Only the owner may call it. */
+  Optional<Runnable> reserveForQuery(List<String> eventIds) {
+    Map<String, Long> bytesById = new HashMap<>();
+    eventIds.forEach(eventId -> bytesById.put(eventId, findModelledBytes(eventId)));
+    Optional<Runnable> release;
+    synchronized (this) {
+      release = account.reserveForQuery(bytesById, id -> residentEvents.findEvent(id) != null);
+    }
+    evictToLimit();
+    return release;
+  }
+
+  private void evictToLimit() {
+    while (getResidentBytes() > account.getResidentLimit()) {
       EventSlot victim = selectVictim();
       if (victim == null) {
         return;
       }
       // Only the owner changes the image of a resident event. Checksums need no lock.
-      EventImage image = Objects.requireNonNull(victim.image);
-      evictEvent(victim, image.getEntry(), image.getParts());
+      evictEvent(victim, Objects.requireNonNull(victim.image).getEntry());
     }
   }
 
-  /** The last resident event stays, as it may alone exceed the limit, unless the limit is 0. */
   private synchronized @Nullable EventSlot selectVictim() {
-    int keptCount = limitBytes == 0 ? 0 : 1;
-    for (int remaining = evictionOrder.size(); evictionOrder.size() > keptCount; remaining--) {
+    int count = evictionOrder.size() > account.getKeptEventCount() ? evictionOrder.size() : 0;
+    for (int step = 0; step < 2 * count; step++) {
       EventSlot slot = evictionOrder.getFirst();
-      if (!Objects.requireNonNull(slot.resident).event().takeUsedMark() || remaining == 0) {
+      if ((!Objects.requireNonNull(slot.resident).event().takeUsedMark() || step >= count)
+          && !account.isReserved(slot.eventId)) {
         return slot;
       }
       evictionOrder.addLast(slot);
@@ -475,18 +549,13 @@ final class EventStore {
     return null;
   }
 
-  private synchronized void evictEvent(EventSlot slot, EventEntry entry, List<EventPart> parts) {
+  private synchronized void evictEvent(EventSlot slot, EventEntry entry) {
     evictedBytes += entry.summary().modelledBytes();
     removeResident(slot, Objects.requireNonNull(slot.resident).event());
-    if (!changedSlots.containsKey(slot.eventId)) {
+    if (changedSlots.containsKey(slot.eventId)) {
+      evictedChanges.countSlot(slot);
+    } else {
       removeSlot(slot);
-      return;
-    }
-    for (EventPart part : parts) {
-      unsavedBytes += PART_OVERHEAD_BYTES + (part.isStored() ? 0 : part.getLength());
-    }
-    if (unsavedBytes > Math.max(MIN_UNSAVED_LIMIT_BYTES, limitBytes / UNSAVED_LIMIT_DIVISOR)) {
-      snapshotNeeded = true;
     }
   }
 
@@ -589,6 +658,7 @@ final class EventStore {
                   .toList());
     }
     changedSlots.put(eventId, slot);
+    evictedChanges.countSlot(slot);
     finishRepair(eventId);
   }
 
@@ -616,18 +686,22 @@ final class EventStore {
   private void makeResident(EventSlot slot, EventSlot.Resident resident) {
     slot.resident = resident;
     evictionOrder.add(slot);
+    evictedChanges.removeSlot(slot);
+    account.recordResidency(slot.eventId, true);
     residentEvents.addEvent(resident.event());
   }
 
   private void removeResident(EventSlot slot, Event event) {
     slot.resident = null;
     evictionOrder.remove(slot);
+    account.recordResidency(slot.eventId, false);
     residentEvents.removeEvent(event);
     layouts.releaseLayout(event.getSeats().getLayout());
   }
 
   private void removeSlot(EventSlot slot) {
     slot.storedImage = null;
+    evictedChanges.removeSlot(slot);
     slots.remove(slot.eventId);
     changedSlots.remove(slot.eventId);
   }

@@ -50,8 +50,11 @@ final class ExpiredHolds {
       long[] capturedIds = ids;
       long capturedCount = totalCount;
       part =
-          output ->
-              SnapshotPart.EXPIRED_HOLDS.writePart(output, encodeIds(capturedIds, capturedCount));
+          SizedPart.createPart(
+              (long) Long.BYTES * ids.length,
+              output ->
+                  SnapshotPart.EXPIRED_HOLDS.writePart(
+                      output, encodeIds(capturedIds, capturedCount)));
     }
     parts.add(part);
   }

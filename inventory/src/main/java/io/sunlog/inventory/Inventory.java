@@ -79,6 +79,7 @@ public final class Inventory implements StateMachine {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
     appliedIndex = index;
+    events.getEvictedChanges().spillIfNeeded();
     Command decoded;
     try {
       decoded = CommandCodec.decodeCommand(command);

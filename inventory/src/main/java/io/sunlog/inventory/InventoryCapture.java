@@ -45,6 +45,9 @@ final class InventoryCapture implements PagedSnapshot {
   private long rangeStart;
   private long rangeEnd;
 
+  /** The heap of the events' parts that are not on disk. */
+  private long heapBytes;
+
   InventoryCapture(
       EventStore store,
       long captureNumber,
@@ -82,6 +85,7 @@ final class InventoryCapture implements PagedSnapshot {
       parts.addAll(pages);
       long catalogBytes = countCatalogBytes();
       parts.add(output -> output.writeLong(catalogBytes));
+      store.getCaptures().setHeapBytes(captureNumber, heapBytes);
     }
     return parts;
   }
@@ -102,6 +106,11 @@ final class InventoryCapture implements PagedSnapshot {
         changes,
         pages,
         content.sliceRange(endOffset - eventBytes, eventBytes));
+  }
+
+  @Override
+  public Runnable retainParts() {
+    return store.retainCapture(captureNumber);
   }
 
   private long countCatalogBytes() {
@@ -160,7 +169,10 @@ final class InventoryCapture implements PagedSnapshot {
     addUnchangedRange();
     if (change.image() != null) {
       entries.add(change.image().getEntry());
-      change.image().getParts().forEach(part -> parts.add(part.getContent()));
+      for (EventPart part : change.image().getParts()) {
+        heapBytes += part.getHeapBytes();
+        parts.add(part.getContent());
+      }
     }
   }
 

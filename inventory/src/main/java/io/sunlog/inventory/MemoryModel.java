@@ -53,9 +53,12 @@ final class MemoryModel {
 
   /** Returns the size of an event whose seats are all free. */
   static long computeEventBytes(SeatPlan plan) {
-    return EVENT_BYTES
-        + (long) SECTION_BYTES * plan.sections().size()
-        + plan.countSeats() / SEATS_PER_BITMAP_BYTE
+    return EVENT_BYTES + plan.countSeats() / SEATS_PER_BITMAP_BYTE + computePlanBytes(plan);
+  }
+
+  /** Returns the size of the sections, the categories and the seat map. */
+  static long computePlanBytes(SeatPlan plan) {
+    return (long) SECTION_BYTES * plan.sections().size()
         + (long) CATEGORY_BYTES * plan.categories().size()
         + ROW_TABLE_BYTES * plan.countMappedSections()
         + MAP_ITEM_BYTES * plan.countMapItems();

@@ -119,7 +119,7 @@ final class OrderIndex {
   }
 
   void restoreChunk(ByteReader body) {
-    List<String> eventIds = body.readList(body::readText);
+    List<String> eventIds = body.readList(() -> body.readText().intern());
     eventIds.forEach(Limits::checkEventId);
     for (int remaining = body.readLength(); remaining > 0; remaining--) {
       addEntry(body.readNumber(), eventIds.get(body.readInt()));

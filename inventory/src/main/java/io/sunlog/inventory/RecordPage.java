@@ -1,6 +1,5 @@
 package io.sunlog.inventory;
 
-import io.sunlog.statemachine.Snapshot;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Up to 128 byte records, sorted by id. A record costs 6 bytes beyond its content, and no object. A
  * page that a snapshot has captured is never modified, and is that snapshot's part.
  */
-final class RecordPage implements Snapshot {
+final class RecordPage implements SizedPart {
   private static final int MAX_RECORDS = 128;
 
   /** With one more record of the largest size, a page's offsets still fit in a char. */
@@ -21,6 +20,9 @@ final class RecordPage implements Snapshot {
 
   /** Adjacent pages with at most this many records together are merged. */
   private static final int MAX_MERGED_RECORDS = 16;
+
+  /** This object and the headers of its arrays. */
+  private static final int OBJECT_BYTES = 160;
 
   private final SnapshotPart kind;
 
@@ -98,6 +100,11 @@ final class RecordPage implements Snapshot {
     }
     kind.writePart(output, header.toByteArray());
     output.write(data, 0, getByteCount());
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return OBJECT_BYTES + data.length + (Integer.BYTES + Character.BYTES + 1L) * offsets.length;
   }
 
   long getBaseId() {

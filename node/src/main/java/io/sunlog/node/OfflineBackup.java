@@ -9,6 +9,7 @@ import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.node.storage.DirectoryInspector;
+import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
@@ -60,7 +61,7 @@ public final class OfflineBackup {
       Limits limits)
       throws IOException {
     StateMachineGuard.verifyDirectory(directory, factory);
-    StateLoader loader = new StateLoader(factory, limits);
+    StateLoader loader = new StateLoader(factory, limits, SpillFiles.inTemporaryDirectory());
     loader.validateEntries(directory.getEntriesAfterSnapshot());
     if (directory.getReport().snapshots().isEmpty()
         && directory.getEntriesAfterSnapshot().isEmpty()) {

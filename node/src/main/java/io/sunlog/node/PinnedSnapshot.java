@@ -1,5 +1,6 @@
 package io.sunlog.node;
 
+import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Snapshot;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -15,7 +16,14 @@ final class PinnedSnapshot implements Snapshot {
 
   PinnedSnapshot(Snapshot content, Runnable unpin) {
     this.content = content;
-    pin = CLEANER.register(this, unpin);
+    Runnable release = content instanceof PagedSnapshot paged ? paged.retainParts() : () -> {};
+    pin =
+        CLEANER.register(
+            this,
+            () -> {
+              unpin.run();
+              release.run();
+            });
   }
 
   @Override

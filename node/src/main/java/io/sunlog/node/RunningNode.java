@@ -30,6 +30,7 @@ import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageOptions;
@@ -138,13 +139,14 @@ final class RunningNode implements SunlogNode {
   static RunningNode start(NodeConfiguration configuration, StateMachineFactory factory)
       throws IOException {
     RestoreMarker.prepareStart(configuration.dataDirectory());
-    StateLoader loader = new StateLoader(factory, configuration.limits());
     File directory = configuration.dataDirectory().toFile();
     FeedSizeLimit feedSizeLimit =
         new FeedSizeLimit(
             configuration.feedRetention(), directory::getTotalSpace, directory::getUsableSpace);
     String stateMachineName = StateMachineGuard.getValidName(factory);
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
+    StateLoader loader =
+        new StateLoader(factory, configuration.limits(), SpillFiles.inDataDirectory(fileSystem));
     var guard =
         new StateMachineGuard(
             "data directory " + fileSystem.getPath(""),

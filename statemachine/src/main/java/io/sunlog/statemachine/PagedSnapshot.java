@@ -7,4 +7,12 @@ public interface PagedSnapshot extends Snapshot {
    * earlier {@link StoredBytes}. The writing thread calls it, before the next snapshot's capture.
    */
   void markSaved(StoredBytes content);
+
+  /**
+   * Keeps this snapshot's parts in the {@link SpillFile} until the result runs, once. Otherwise
+   * they are readable only until it or a later one is saved. It must precede the next capture.
+   */
+  default Runnable retainParts() {
+    return () -> {};
+  }
 }

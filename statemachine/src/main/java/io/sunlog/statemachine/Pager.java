@@ -19,7 +19,20 @@ public interface Pager {
    */
   void setResidentLimit(long limitBytes);
 
+  /** Provides room on disk for the changes of evicted units. It precedes the first command. */
+  default void setSpillFile(SpillFile file) {}
+
   long getResidentBytes();
+
+  /** Returns the heap of the changes that evicted units and captures keep. */
+  default long getUnsavedBytes() {
+    return 0;
+  }
+
+  /** Returns an upper estimate of the {@link SpillFile}'s size. */
+  default long getSpilledBytes() {
+    return 0;
+  }
 
   /** Returns whether a unit can be loaded ahead of its use without exceeding the limit by much. */
   boolean hasRoom();
@@ -30,7 +43,7 @@ public interface Pager {
   /** Returns true, in nanoseconds, for most scopes whose commands and queries need no load. */
   boolean isScopeResident(long scope);
 
-  /** Returns the units that {@code command} needs, and that exist and are not resident. */
+  /** Returns the units to load before {@code command}, or none if it can run without blocking. */
   List<String> findCommandLoads(byte[] command);
 
   /** As {@link #findCommandLoads}, for a query. */
@@ -39,11 +52,38 @@ public interface Pager {
   /** Makes {@code unit} resident if it exists. If that throws, the unit counts as damaged. */
   void loadUnit(String unit) throws IOException;
 
+  /** As {@link #loadUnit}, ahead of the use of {@code unit}, and only if there is room for it. */
+  default void prefetchUnit(String unit) throws IOException {
+    if (hasRoom()) {
+      loadUnit(unit);
+    }
+  }
+
+  /**
+   * Evicts other units to make room for the loads of {@code command}, until the next eviction. Only
+   * the thread that applies commands may call it, between two.
+   */
+  default void reserveForCommand(byte[] command) {}
+
+  /**
+   * Makes room for the {@code units} of a query, and keeps them from being evicted until the result
+   * runs, once and on any thread. It returns nothing if an earlier reservation must end first. Only
+   * the thread that applies commands may call it, between two.
+   */
+  default Optional<Runnable> reserveForQuery(List<String> units) {
+    return Optional.of(() -> {});
+  }
+
   /** Evicts down to the limit. Only the thread that applies commands may call it, between two. */
   void evictUnits();
 
   /** Returns whether a snapshot would free much memory, or replace damaged or outdated bytes. */
   boolean needsSnapshot();
+
+  /** Returns whether further entries must wait for the snapshot of {@link #needsSnapshot}. */
+  default boolean isSnapshotOverdue() {
+    return false;
+  }
 
   /** Returns the units whose stored bytes are unreadable, and that are not resident. */
   List<StoredUnit> listDamagedUnits();
@@ -53,4 +93,9 @@ public interface Pager {
 
   /** Replaces a damaged {@code unit} with {@code content}, or throws if that does not match it. */
   void repairUnit(StoredUnit unit, InputStream content) throws IOException;
+
+  /**
+   * Deletes the {@link SpillFile} of a state that has been replaced, once no capture is retained.
+   */
+  default void discardState() {}
 }

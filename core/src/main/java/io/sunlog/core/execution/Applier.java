@@ -403,7 +403,8 @@ public final class Applier {
   public boolean hasWork() {
     return (queue.isSuspended()
             || deferredAction != null
-            || queuedPosition.index() < getQueueLimit())
+            || (queuedPosition.index() < getQueueLimit()
+                && loads.hasRoomForEntries(getQueuedBytes())))
         && !feed.isBacklogFull()
         && !loads.isEntryWaiting();
   }
@@ -448,7 +449,8 @@ public final class Applier {
     if (queue.isSuspended()) {
       queue.resumeTasks();
     } else {
-      startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), Long.MAX_VALUE));
+      startEntries(
+          log.getEntries(queuedPosition.index() + 1, getQueueLimit(), loads.getMaxQueuedBytes()));
     }
   }
 
@@ -504,6 +506,10 @@ public final class Applier {
     return !loads.getFailedEntryUnits().isEmpty();
   }
 
+  private long getQueuedBytes() {
+    return log.getBytesAfter(state.getIndex()) - log.getBytesAfter(queuedPosition.index());
+  }
+
   private long getQueueLimit() {
     long lastIndex = Math.min(log.getCommitIndex(), unconfirmedLimit);
     long limit = Math.min(lastIndex, state.getIndex() + MAX_QUEUED_INDEX_COUNT);
@@ -520,8 +526,8 @@ public final class Applier {
     queue.pollTasks();
   }
 
-  private void queueLoadedQueries(ColdQueries loaded) {
-    queries.queueReads(loaded.queries(), Objects.requireNonNull(loaded.strategy()));
+  private void queueLoadedQueries(ColdQueries loaded, Runnable callback) {
+    queries.queueReads(loaded.queries(), Objects.requireNonNull(loaded.strategy()), callback);
   }
 
   private void finishQueuedWork() {

@@ -115,7 +115,12 @@ public final class QueryScheduler {
 
   /** Answers {@code queries} from a state that has at least the queued entries. */
   public void queueReads(SelectedQueries queries, ReadStrategy strategy) {
-    queueTask(queries, strategy, null, () -> {});
+    queueReads(queries, strategy, () -> {});
+  }
+
+  /** {@code callback} follows the queries' first attempt, on whichever thread that has run. */
+  void queueReads(SelectedQueries queries, ReadStrategy strategy, Runnable callback) {
+    queueTask(queries, strategy, null, callback);
   }
 
   ExecutionTimer getTimer() {

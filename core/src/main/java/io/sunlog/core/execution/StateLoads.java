@@ -20,8 +20,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  * entry suspends the execution queue. See journal/state-on-disk.md.
  */
 public final class StateLoads {
-  /** Bounds the memory that queries load before the next eviction. */
+  /** The room for the units of {@code queries}, from before their load until their answer. */
+  private record Reservation(ColdQueries queries, Runnable release) {}
+
+  /** Bounds the loads that precede a repair in their disk queue. The pager bounds their size. */
   private static final int MAX_QUERY_LOAD_COUNT = 8;
 
   /** Further queries are dropped, and time out. */
@@ -44,24 +48,27 @@ public final class StateLoads {
   /** Loads further ahead of the applied index could be evicted before their use. */
   private static final int MAX_PREFETCH_INDEX_COUNT = 1 << 16;
 
+  /** Bounds the units that change before a snapshot that becomes due can be captured. */
+  private static final int MAX_QUEUED_ENTRY_BYTES = 128 << 10;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ExecutionWriter writer;
   private final ExecutionQueue queue;
   private final CallbackQueue callbacks;
-  private final Consumer<ColdQueries> queryListener;
+  private final BiConsumer<ColdQueries, Runnable> queryListener;
   private final Set<DiskRequest.LoadUnits> prefetches = new HashSet<>();
   private final ArrayDeque<ColdQueries> waitingQueries = new ArrayDeque<>();
-  private final IdentityHashMap<DiskRequest.LoadUnits, ColdQueries> loadingQueries =
+  private final IdentityHashMap<DiskRequest.LoadUnits, Reservation> loadingQueries =
       new IdentityHashMap<>();
   private final List<ColdQueries> failedQueries = new ArrayList<>();
   private @Nullable Pager pager;
   private long prefetchedIndex;
-
-  /** The loads for queries that no eviction has followed yet. */
-  private int unevictedLoadCount;
-
+  private int reservationCount;
   private boolean evictionQueued;
+
+  /** Whether another eviction is due after the queued one. */
+  private boolean evictionRepeats;
 
   /** The load for which the execution queue is suspended. */
   private DiskRequest.@Nullable LoadUnits entryLoad;
@@ -69,14 +76,14 @@ public final class StateLoads {
   private boolean entryLoadFailed;
   private boolean entryLoadRunning;
 
-  /** {@code queryListener} queues queries again, once their units have been loaded. */
+  /** {@code queryListener} queues queries whose units are loaded, and a callback to follow them. */
   StateLoads(
       ReplicaContext context,
       LocalState local,
       ExecutionWriter writer,
       ExecutionQueue queue,
       CallbackQueue callbacks,
-      Consumer<ColdQueries> queryListener) {
+      BiConsumer<ColdQueries, Runnable> queryListener) {
     this.context = context;
     this.local = local;
     this.writer = writer;
@@ -91,6 +98,9 @@ public final class StateLoads {
   }
 
   void setPager(@Nullable Pager newPager) {
+    if (pager != null) {
+      context.submitDiskRequest(new DiskRequest.DiscardState(pager));
+    }
     pager = newPager;
     retryFailedLoads();
   }
@@ -186,6 +196,15 @@ public final class StateLoads {
     context.submitDiskRequest(entryLoad);
   }
 
+  /** Returns whether further entries may follow the {@code queuedBytes} of unapplied ones. */
+  boolean hasRoomForEntries(long queuedBytes) {
+    return queuedBytes < getMaxQueuedBytes() && (pager == null || !pager.isSnapshotOverdue());
+  }
+
+  long getMaxQueuedBytes() {
+    return pager == null || pager.isFullyResident() ? Long.MAX_VALUE : MAX_QUEUED_ENTRY_BYTES;
+  }
+
   boolean isEntryWaiting() {
     return entryLoad != null;
   }
@@ -201,20 +220,8 @@ public final class StateLoads {
       prefetchUnits(queries.pager(), queries.units(), false);
     } else if (waitingQueries.size() + failedQueries.size() < MAX_WAITING_QUERY_COUNT) {
       waitingQueries.addLast(queries);
-      startQueryLoads();
-    }
-  }
-
-  private void startQueryLoads() {
-    while (!waitingQueries.isEmpty()
-        && loadingQueries.size() + unevictedLoadCount < MAX_QUERY_LOAD_COUNT) {
-      ColdQueries queries = waitingQueries.removeFirst();
-      if (!queries.queries().isCompleted()) {
-        var request =
-            new DiskRequest.LoadUnits(
-                queries.pager(), queries.units(), false, /* optional= */ false);
-        loadingQueries.put(request, queries);
-        context.submitDiskRequest(request);
+      if (waitingQueries.size() == 1) {
+        queueEviction();
       }
     }
   }
@@ -227,20 +234,22 @@ public final class StateLoads {
       context.reportEvent(ProtocolEvent.STATE_DAMAGE_FOUND, String.valueOf(event.failure()));
     }
     prefetches.remove(request);
-    ColdQueries queries = loadingQueries.remove(request);
-    if (queries != null && failed) {
-      failedQueries.add(queries);
-    } else if (queries != null) {
-      unevictedLoadCount++;
-      queryListener.accept(queries);
-    } else if (request.equals(entryLoad)) {
-      entryLoadFailed = failed;
-      entryLoadRunning = false;
-      if (!failed) {
-        cancelEntryLoad();
+    Reservation reservation = loadingQueries.remove(request);
+    if (reservation != null && failed) {
+      failedQueries.add(reservation.queries());
+      endReservation(reservation);
+    } else if (reservation != null) {
+      queryListener.accept(reservation.queries(), () -> endReservation(reservation));
+    } else {
+      if (request.equals(entryLoad)) {
+        entryLoadFailed = failed;
+        entryLoadRunning = false;
+        if (!failed) {
+          cancelEntryLoad();
+        }
       }
+      queueEviction();
     }
-    queueEviction();
   }
 
   /** Repeats the loads that have failed, after a repair or in case the error was transient. */
@@ -249,33 +258,74 @@ public final class StateLoads {
       entryLoadRunning = true;
       context.submitDiskRequest(entryLoad);
     }
-    waitingQueries.addAll(failedQueries);
-    failedQueries.clear();
-    startQueryLoads();
+    if (!failedQueries.isEmpty()) {
+      waitingQueries.addAll(failedQueries);
+      failedQueries.clear();
+      queueEviction();
+    }
   }
 
-  /** The eviction follows the queries that the completed loads were for. */
+  private void endReservation(Reservation reservation) {
+    reservation.release().run();
+    reservationCount--;
+    queueEviction();
+  }
+
+  /** Has the state's owner evict, and then reserve room for the first waiting queries. */
   private void queueEviction() {
     Pager target = pager;
+    evictionRepeats = evictionQueued;
     if (evictionQueued || target == null) {
       return;
     }
     evictionQueued = true;
-    int loadCount = unevictedLoadCount;
+    List<ColdQueries> candidates = new ArrayList<>();
+    while (!waitingQueries.isEmpty()
+        && reservationCount + candidates.size() < MAX_QUERY_LOAD_COUNT) {
+      ColdQueries queries = waitingQueries.removeFirst();
+      if (!queries.queries().isCompleted()) {
+        candidates.add(queries);
+      }
+    }
     queue.addTask(
         _ -> {
           target.evictUnits();
-          callbacks.addCallback(() -> finishEviction(loadCount));
+          List<Reservation> granted = reserveRoom(candidates);
+          callbacks.addCallback(() -> startQueryLoads(candidates, granted));
         });
+    context.requestFlushBy(context.getNowNanos());
   }
 
-  private void finishEviction(int loadCount) {
-    evictionQueued = false;
-    unevictedLoadCount -= loadCount;
-    if (unevictedLoadCount > 0) {
-      queueEviction();
-      context.requestFlushBy(context.getNowNanos());
+  /** It ends at the first refusal, so that small loads cannot starve a large one. */
+  private static List<Reservation> reserveRoom(List<ColdQueries> candidates) {
+    List<Reservation> granted = new ArrayList<>();
+    for (ColdQueries queries : candidates) {
+      Optional<Runnable> release = queries.pager().reserveForQuery(queries.units());
+      if (release.isEmpty()) {
+        break;
+      }
+      granted.add(new Reservation(queries, release.get()));
     }
-    startQueryLoads();
+    return granted;
+  }
+
+  /** The end of a reservation lets the {@code candidates} after the {@code granted} try again. */
+  private void startQueryLoads(List<ColdQueries> candidates, List<Reservation> granted) {
+    evictionQueued = false;
+    candidates
+        .subList(granted.size(), candidates.size())
+        .reversed()
+        .forEach(waitingQueries::addFirst);
+    for (Reservation reservation : granted) {
+      ColdQueries queries = reservation.queries();
+      var request =
+          new DiskRequest.LoadUnits(queries.pager(), queries.units(), false, /* optional= */ false);
+      reservationCount++;
+      loadingQueries.put(request, reservation);
+      context.submitDiskRequest(request);
+    }
+    if (evictionRepeats) {
+      queueEviction();
+    }
   }
 }

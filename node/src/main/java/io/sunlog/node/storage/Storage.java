@@ -19,6 +19,7 @@ import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.statemachine.FeedKeySource;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -312,6 +313,7 @@ public final class Storage implements Closeable {
             events.accept(new DiskEvent.ChunkRead(read, readChunk(read)));
         case DiskRequest.LoadUnits load -> events.accept(UnitRequests.loadUnits(load));
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
+        case DiskRequest.DiscardState discard -> discard.pager().discardState();
         case DiskRequest.DigestSnapshot digest ->
             events.accept(UnitRequests.digestSnapshot(digest, snapshots));
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
@@ -427,6 +429,9 @@ public final class Storage implements Closeable {
     } catch (IOException e) {
       failure = e;
       throw describeFailure(fileSystem, e);
+    } catch (UncheckedIOException e) {
+      failure = e.getCause();
+      throw describeFailure(fileSystem, Objects.requireNonNull(e.getCause()));
     } catch (RuntimeException e) {
       failure = e;
       throw e;

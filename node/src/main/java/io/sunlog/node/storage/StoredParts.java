@@ -8,6 +8,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -17,14 +18,26 @@ import java.util.Set;
 
 /** Where the parts of one snapshot are on disk, so that the next one can refer to them. */
 final class StoredParts {
+  /**
+   * A part that the state has dropped cannot be in a later snapshot, and must not keep its heap.
+   */
+  private static final class StoredPart extends WeakReference<Snapshot> {
+    final Extent extent;
+
+    StoredPart(Snapshot part, Extent extent) {
+      super(part);
+      this.extent = extent;
+    }
+  }
+
   private final SnapshotManifest manifest;
-  private final IdentityHashMap<Snapshot, Extent> extentsByPart;
+  private final List<StoredPart> storedParts = new ArrayList<>();
   private final long changedBytes;
 
   private StoredParts(
       SnapshotManifest manifest, IdentityHashMap<Snapshot, Extent> extents, long changedBytes) {
     this.manifest = manifest;
-    this.extentsByPart = extents;
+    extents.forEach((part, extent) -> storedParts.add(new StoredPart(part, extent)));
     this.changedBytes = changedBytes;
   }
 
@@ -86,6 +99,13 @@ final class StoredParts {
       List<Snapshot> parts,
       Set<Long> damagedFileNumbers)
       throws IOException {
+    IdentityHashMap<Snapshot, Extent> extentsByPart = new IdentityHashMap<>(storedParts.size());
+    for (StoredPart stored : storedParts) {
+      Snapshot part = stored.get();
+      if (part != null) {
+        extentsByPart.put(part, stored.extent);
+      }
+    }
     SnapshotPlan plan = new SnapshotPlan(parts, extentsByPart, manifest, damagedFileNumbers);
     SnapshotDataFile.Output data =
         new SnapshotDataFile.Output(

@@ -20,7 +20,9 @@ final class UnitRequests {
   static DiskEvent loadUnits(DiskRequest.LoadUnits request) {
     try {
       for (String unit : request.units()) {
-        if (!request.optional() || request.pager().hasRoom()) {
+        if (request.optional()) {
+          request.pager().prefetchUnit(unit);
+        } else {
           request.pager().loadUnit(unit);
         }
       }

@@ -19,6 +19,8 @@ import io.sunlog.inventory.Inventory;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
+import io.sunlog.node.storage.SpillFiles;
+import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachine;
 import java.io.IOException;
@@ -42,7 +44,8 @@ final class PagedExecution {
   private long sequence;
 
   PagedExecution(long limitBytes) throws IOException {
-    StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT);
+    StateLoader loader =
+        new StateLoader(new InventoryFactory(), Limits.DEFAULT, SpillFiles.inDataDirectory(disk));
     FileSystem observedDisk =
         new ForwardingFileSystem(disk) {
           @Override
@@ -77,9 +80,17 @@ final class PagedExecution {
         LogEntry.create(state.getIndex() + 1, 1, 0, batch.build(BatchOrigin.NONE), null), null);
   }
 
+  PagedSnapshot captureSnapshot() {
+    return (PagedSnapshot) state.captureSnapshot();
+  }
+
   void saveSnapshot() throws IOException {
-    storage.saveSnapshot(state.getPrefix().position(), state.captureSnapshot());
+    saveSnapshotAndKeepFiles();
     storage.deleteSnapshots(state.getIndex());
+  }
+
+  void saveSnapshotAndKeepFiles() throws IOException {
+    storage.saveSnapshot(state.getPrefix().position(), state.captureSnapshot());
   }
 
   private List<AppliedEntry> applyEntry(LogEntry entry, Payload payload) throws IOException {

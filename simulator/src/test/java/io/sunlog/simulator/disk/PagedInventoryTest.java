@@ -24,6 +24,7 @@ import io.sunlog.inventory.Section;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
@@ -672,6 +673,7 @@ class PagedInventoryTest implements SnapshotReader {
     fixture = new StorageFixture(fileSystem, createOptions(64), this);
     pager = inventory.getPager().orElseThrow();
     pager.setResidentLimit(Long.MAX_VALUE);
+    pager.setSpillFile(SpillFiles.inDataDirectory(fileSystem).get());
     inventory.enableVersion(inventory.getVersion());
     reference.enableVersion(reference.getVersion());
     SnapshotDescriptor snapshot = fixture.recovered.snapshot();

@@ -61,6 +61,11 @@ public final class AppliedState {
     public void markSaved(StoredBytes content) {
       stateMachine.markSaved(content);
     }
+
+    @Override
+    public Runnable retainParts() {
+      return stateMachine.retainParts();
+    }
   }
 
   private final ExecutionState executionState;

@@ -19,6 +19,7 @@ import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.SpillFile;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.Timetable;
 import java.nio.ByteBuffer;
@@ -94,9 +95,12 @@ public final class ExecutionState {
   }
 
   /** Lets the state machine evict. It precedes every other use of this state. */
-  void startPaging(long residentLimitBytes) {
+  void startPaging(long residentLimitBytes, @Nullable SpillFile spillFile) {
     pager = stateMachine.getPager().orElseThrow();
     pager.setResidentLimit(residentLimitBytes);
+    if (spillFile != null) {
+      pager.setSpillFile(spillFile);
+    }
   }
 
   /** Returns null unless the state is paged. Any thread may call it. */
@@ -282,6 +286,7 @@ public final class ExecutionState {
       if (defersLoads && pager != null && !pager.isScopeResident(scopes[offset])) {
         missingUnits = pager.findCommandLoads(payloads[offset].command());
         if (!missingUnits.isEmpty()) {
+          pager.reserveForCommand(payloads[offset].command());
           return;
         }
       }

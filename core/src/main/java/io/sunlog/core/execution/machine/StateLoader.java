@@ -15,6 +15,7 @@ import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.SpillFile;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import io.sunlog.statemachine.StoredBytes;
@@ -44,9 +45,18 @@ public final class StateLoader implements SnapshotReader {
   private final StateMachineFactory factory;
   private final @Nullable PagedStateMachineFactory pagedFactory;
   private final Limits limits;
+  private final @Nullable Supplier<SpillFile> spillFiles;
   private volatile @Nullable AppliedState loaded;
 
+  /** Creates a loader whose states keep all unsaved changes in memory. */
   public StateLoader(StateMachineFactory factory, Limits limits) {
+    this(factory, limits, null);
+  }
+
+  /** Each paged state gets a file of {@code spillFiles}, unless that is null. */
+  public StateLoader(
+      StateMachineFactory factory, Limits limits, @Nullable Supplier<SpillFile> spillFiles) {
+    this.spillFiles = spillFiles;
     this.factory = new CheckedFactory(factory);
     pagedFactory = factory instanceof PagedStateMachineFactory paged ? paged : null;
     this.limits = limits;
@@ -71,7 +81,11 @@ public final class StateLoader implements SnapshotReader {
 
   private AppliedState startPaging(AppliedState state) {
     if (isPaged()) {
-      state.getExecutionState().startPaging(HeapShares.computeResidentLimit(limits.heapBytes()));
+      state
+          .getExecutionState()
+          .startPaging(
+              HeapShares.computeResidentLimit(limits.heapBytes()),
+              spillFiles == null ? null : spillFiles.get());
     }
     return state;
   }

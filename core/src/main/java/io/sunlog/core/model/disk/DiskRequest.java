@@ -55,6 +55,7 @@ public sealed interface DiskRequest {
           WriteSnapshotChunk _,
           ResumeSnapshot _,
           DigestSnapshot _,
+          DiscardState _,
           InstallSnapshot _,
           DeleteSnapshots _ ->
           Queue.SNAPSHOT;
@@ -174,6 +175,9 @@ public sealed interface DiskRequest {
    */
   record LoadUnits(Pager pager, List<String> units, boolean forCommand, boolean optional)
       implements DiskRequest {}
+
+  /** Calls {@link Pager#discardState}, after the earlier saves of that replaced state. */
+  record DiscardState(Pager pager) implements DiskRequest {}
 
   /** Answers {@link DiskEvent.SnapshotDigested}. */
   record DigestSnapshot(Snapshot snapshot) implements DiskRequest {}

@@ -1,0 +1,113 @@
+package io.sunlog.node.storage;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.sunlog.statemachine.SpillFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the {@link SpillFile} of each paged state. */
+public final class SpillFiles {
+  private SpillFiles() {}
+
+  /** Returns the source of a replica's files, which the next start of {@code directory} deletes. */
+  public static Supplier<SpillFile> inDataDirectory(FileSystem directory) {
+    AtomicLong lastNumber = new AtomicLong();
+    return () ->
+        new NamedFile(
+            directory,
+            FileKind.SNAPSHOT.getName()
+                + "spill-"
+                + lastNumber.incrementAndGet()
+                + FileKind.TEMPORARY_SUFFIX);
+  }
+
+  /** Returns the source of an offline tool's files, which end with its process at the latest. */
+  public static Supplier<SpillFile> inTemporaryDirectory() {
+    return UnlinkedFile::new;
+  }
+
+  /** Each call opens the file, because the interrupt of a backup's thread closes its channel. */
+  private static final class NamedFile implements SpillFile {
+    private final FileSystem directory;
+    private final String name;
+    private volatile boolean exists;
+
+    NamedFile(FileSystem directory, String name) {
+      this.directory = directory;
+      this.name = name;
+    }
+
+    @Override
+    public synchronized void writeBytes(ByteBuffer source, long position) throws IOException {
+      try (FileSystem.File file = exists ? directory.openFile(name) : directory.createFile(name)) {
+        exists = true;
+        file.write(source, position);
+      }
+    }
+
+    @Override
+    public void readBytes(ByteBuffer target, long position) throws IOException {
+      try (FileSystem.File file = directory.openFile(name)) {
+        file.read(target, position);
+      }
+    }
+
+    @Override
+    public void deleteFile() throws IOException {
+      if (exists) {
+        directory.deleteFile(name);
+        exists = false;
+      }
+    }
+  }
+
+  private static final class UnlinkedFile implements SpillFile {
+    private @Nullable FileChannel channel;
+
+    @Override
+    public synchronized void writeBytes(ByteBuffer source, long position) throws IOException {
+      try {
+        if (channel == null) {
+          channel =
+              FileChannel.open(
+                  Files.createTempFile("sunlog-spill-", FileKind.TEMPORARY_SUFFIX),
+                  READ,
+                  WRITE,
+                  DELETE_ON_CLOSE);
+        }
+        while (source.hasRemaining()) {
+          position += channel.write(source, position);
+        }
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot write a temporary file in java.io.tmpdir, %s: %s"
+                .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
+            e);
+      }
+    }
+
+    @Override
+    public synchronized void readBytes(ByteBuffer target, long position) throws IOException {
+      for (int byteCount = 0; channel != null && byteCount >= 0 && target.hasRemaining(); ) {
+        byteCount = channel.read(target, position);
+        position += byteCount;
+      }
+    }
+
+    @Override
+    public synchronized void deleteFile() throws IOException {
+      if (channel != null) {
+        channel.close();
+        channel = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.sunlog.simulator.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sunlog.core.model.support.Digests;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.SeatSet;
+import io.sunlog.inventory.Section;
+import io.sunlog.statemachine.PagedSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The changed parts of evicted events move to a file once they exceed their share of the heap. */
+class SpillTest {
+  private static final long LIMIT_BYTES = 400_000;
+  private static final int EVENT_COUNT = 60;
+  private static final String SPILL_FILE = "snapshot-spill-1.tmp";
+
+  private PagedExecution execution;
+  private PagedExecution reference;
+
+  @BeforeEach
+  void createEvents() throws IOException {
+    execution = new PagedExecution(LIMIT_BYTES);
+    reference = new PagedExecution(Long.MAX_VALUE);
+    List<Section> sections = List.of(new Section("a", 100_000, 0));
+    applyCommands(
+        listEventIds().stream().map(id -> new Command.CreateEvent(id, sections, 0, true)).toList());
+    execution.saveSnapshot();
+  }
+
+  /** The entry's parts have 4.5 MB on the heap, and an eighth of that when encoded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneEntryChangesMoreThanFitsInMemory(boolean defersLoads) throws IOException {
+    execution.defersLoads = defersLoads;
+    execution.readListener =
+        () -> assertThat(execution.pager.getUnsavedBytes()).isLessThan(LIMIT_BYTES);
+
+    moveSeat(1);
+
+    assertThat(execution.pager.getUnsavedBytes()).isLessThan(LIMIT_BYTES);
+    assertThat(execution.pager.needsSnapshot()).isTrue();
+    execution.readListener = () -> {};
+    assertSameState();
+    execution.saveSnapshot();
+    assertThat(execution.pager.getUnsavedBytes()).isZero();
+    assertThat(execution.disk.listFiles()).doesNotContain(SPILL_FILE);
+    assertSameState();
+  }
+
+  @Test
+  void repeatedChangesReuseTheFile() throws IOException {
+    moveSeat(1);
+    int sizeBytes = execution.disk.getFileSize(SPILL_FILE);
+    for (int seat = 2; seat < 6; seat++) {
+      moveSeat(seat);
+    }
+
+    assertThat(execution.disk.getFileSize(SPILL_FILE)).isLessThan(sizeBytes * 5 / 4);
+    assertThat(execution.pager.getSpilledBytes()).isBetween((long) sizeBytes, sizeBytes * 5L / 4);
+    assertSameState();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retainedCaptureOutlastsLaterChanges(boolean replacesState) throws IOException {
+    moveSeat(1);
+    byte[] expected = Digests.computeDigest(reference.captureSnapshot());
+    PagedSnapshot capture = execution.captureSnapshot();
+    Runnable release = capture.retainParts();
+    moveSeat(2);
+    if (replacesState) {
+      execution.pager.discardState();
+    } else {
+      execution.saveSnapshotAndKeepFiles();
+      moveSeat(3);
+      execution.saveSnapshotAndKeepFiles();
+    }
+
+    assertThat(Digests.computeDigest(capture)).isEqualTo(expected);
+    release.run();
+    assertThat(execution.disk.listFiles()).doesNotContain(SPILL_FILE);
+  }
+
+  @Test
+  void corruptSpillIsNeitherLoadedNorSaved() throws IOException {
+    moveSeat(1);
+    execution.disk.flipBit(SPILL_FILE, 100, 0);
+
+    assertThatThrownBy(() -> moveSeat(2))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("the spill file is corrupt");
+    assertThatThrownBy(execution::saveSnapshot).hasMessageContaining("the spill file is corrupt");
+  }
+
+  private void moveSeat(int seat) throws IOException {
+    SeatSet seats = new SeatSet.Interval(seat, 1);
+    applyCommands(
+        listEventIds().stream()
+            .map(id -> new Command.SetChannel(id, "presale", seats, "", null, null))
+            .toList());
+  }
+
+  private void applyCommands(List<? extends Command> commands) throws IOException {
+    execution.applyCommands(commands);
+    reference.applyCommands(commands);
+  }
+
+  private void assertSameState() throws IOException {
+    assertThat(Digests.computeDigest(execution.captureSnapshot()))
+        .isEqualTo(Digests.computeDigest(reference.captureSnapshot()));
+  }
+
+  private static List<String> listEventIds() {
+    return IntStream.range(0, EVENT_COUNT).mapToObj(number -> "e" + number).toList();
+  }
+}
