@@ -78,8 +78,7 @@ record Deployment(
             root.findValue("tokens")
                 .map(Deployment::parseTokens)
                 .orElse(CredentialsDirectory.DEFAULT_TOKENS));
-    if (!gateways.isEmpty()
-        && tokens.stream().noneMatch(grant -> grant.name().equals(GatewayFile.TOKEN_NAME))) {
+    if (!gateways.isEmpty() && GatewayFile.findTokenName(tokens).isEmpty()) {
       tokens.add(new TokenGrant(GatewayFile.TOKEN_NAME, Role.WRITE, TokenGrant.UNLIMITED_RATE));
     }
     return new Deployment(

@@ -2,11 +2,15 @@ package io.sunlog.cli.deployment;
 
 import io.sunlog.bench.cluster.CredentialPaths;
 import io.sunlog.server.security.CorsOrigins;
+import io.sunlog.server.security.TokenGrant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.yaml.snakeyaml.Yaml;
 
 /** The configuration and the upstream token of one gateway of a deployment. */
@@ -16,10 +20,18 @@ final class GatewayFile {
 
   private GatewayFile() {}
 
+  /** Returns the gateways' token: the {@code gateway-N} with the highest N, or {@code gateway}. */
+  static Optional<String> findTokenName(List<TokenGrant> tokens) {
+    return tokens.stream()
+        .map(TokenGrant::name)
+        .filter(name -> name.matches(TOKEN_NAME + "(-[1-9][0-9]*)?"))
+        .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
+  }
+
   static void writeFiles(CredentialPaths paths, Deployment deployment, Deployment.Replica self)
       throws IOException {
     Path directory = paths.getGatewayDirectory(self.id());
-    Path tokenFile = paths.getTokenFile(TOKEN_NAME);
+    Path tokenFile = paths.getTokenFile(findTokenName(deployment.tokens()).orElseThrow());
     if (!Files.exists(tokenFile)) {
       throw new IOException(tokenFile + " is missing, but the gateways need it; move it back");
     }

@@ -14,6 +14,8 @@ import io.sunlog.node.transport.LoopbackAddresses;
 import io.sunlog.server.Addresses;
 import io.sunlog.server.GatewayConfiguration;
 import io.sunlog.server.SunlogGateway;
+import io.sunlog.server.security.TokenFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +62,24 @@ class SecuredGatewayTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void rotationReplacesTheGatewaysToken() throws Exception {
+    try (TestDeployment deployment = new TestDeployment(directory, 1)) {
+      String document = "gateways: {a-gateway-1: \"gw.example.org:7000\"}\ntokens: {%s}\n";
+      Path tokenFile = deployment.output.resolve("gateways/a-gateway-1/gateway.token");
+      deployment.writeFiles(document.formatted("gateway: {role: write}"));
+      String oldToken = Files.readString(tokenFile).strip();
+
+      deployment.writeFiles(document.formatted("gateway: {role: write}, gateway-2: {role: write}"));
+      assertThat(tokenFile).hasSameTextualContentAs(deployment.getTokenFile("gateway-2"));
+
+      deployment.writeFiles(document.formatted("gateway-2: {role: write}"));
+      assertThat(TokenFile.readGrants(deployment.getReplicaFile(0, "tokens.yaml")))
+          .hasSize(1)
+          .doesNotContainKey(TokenFile.computeDigest(oldToken));
     }
   }
 
