@@ -15,6 +15,8 @@ const FEED_POLL_INTERVAL_MS = 100;
 export interface ClientOptions extends Credentials {
   /** The HTTP addresses of replicas or gateways, nearest first, such as `http://10.0.0.1:7002`. */
   endpoints: readonly string[];
+  /** Uses only the endpoints of this `cluster_id`. By default the first status decides, and the client follows a restore. */
+  clusterId?: string;
   /** From a call to its result, retries included. Default: 15,000. */
   timeoutMs?: number;
   /** Each takes a connection. Up to 16,384 more wait in order. Default: 256. */
@@ -42,17 +44,17 @@ export class SunlogClient {
         configurable: true,
         writable: true,
         value(this: SunlogClient, request: object = {}) {
-          return this.#callOperation(operation, request, false);
+          return this.#callOperation(operation, request);
         },
       });
     }
   }
 
   /** Throws `TypeError` for a malformed option. It connects at the first request. */
-  constructor({ endpoints, timeoutMs = 15_000, maxConcurrentRequests = 256, token, ca }: ClientOptions) {
+  constructor({ endpoints, clusterId, timeoutMs = 15_000, maxConcurrentRequests = 256, token, ca }: ClientOptions) {
     this.#timeoutMs = requirePositive('timeoutMs', timeoutMs);
     this.#availablePermits = requirePositive('maxConcurrentRequests', maxConcurrentRequests);
-    this.#router = new Router(endpoints, { token, ca });
+    this.#router = new Router(endpoints, { token, ca }, clusterId);
     this.#session = new Session((deadlineMs) => this.#sendRequest('createClient', {}, deadlineMs, false));
   }
 
@@ -61,7 +63,7 @@ export class SunlogClient {
    * was never sent gets its identity now, so always resend the latest `Unknown`.
    */
   resendWrite<Name extends Operation>({ operation, request }: Unknown<Name>): Promise<Result<Name>> {
-    return this.#callOperation(operation, request, true) as Promise<Result<Name>>;
+    return this.#callOperation(operation, request) as Promise<Result<Name>>;
   }
 
   /**
@@ -93,7 +95,7 @@ export class SunlogClient {
     this.#router.close();
   }
 
-  async #callOperation(operation: Operation, callerFields: object, isResend: boolean): Promise<Envelope> {
+  async #callOperation(operation: Operation, callerFields: object): Promise<Envelope> {
     const deadlineMs = performance.now() + this.#timeoutMs;
     const route = ROUTES[operation];
     let request: Fields;
@@ -106,7 +108,8 @@ export class SunlogClient {
     }
     const response = await this.#executeWithPermit(() => {
       if (!route.isWrite || 'client_id' in request || 'sequence' in request) {
-        return this.#sendRequest(operation, request, deadlineMs, isResend);
+        // An earlier call or process may have sent a write that the caller has numbered.
+        return this.#sendRequest(operation, request, deadlineMs, 'client_id' in request);
       }
       return this.#session.executeWrite(deadlineMs, (identity) =>
         this.#sendRequest(operation, Object.assign(request, identity), deadlineMs, false),

@@ -1,14 +1,19 @@
 import http from 'node:http';
 import https from 'node:https';
 import { ClockTokens, readClocks } from './clock-tokens.js';
+import type { ClusterStatus, ClusterTracker } from './cluster-tracker.js';
 import { appendQuery, type HttpRequest } from './http-request.js';
-import { createUnknown, type Envelope } from './results.js';
+import { createUnknown, SunlogError, type Envelope } from './results.js';
 
 const PROBE_INTERVAL_MS = 1_000;
 const PROBE_TIMEOUT_MS = 4_000;
 /** Below the 300 s after which a server closes an idle connection. */
 const IDLE_TIMEOUT_MS = 60_000;
 const OUTCOMES = new Set(['ok', 'rejected', 'invalid', 'unknown']);
+const STATUS_PATH = '/v1/status';
+
+export const STATUS_REQUEST: HttpRequest = { method: 'GET', path: `${STATUS_PATH}?cached=true` };
+export const WRONG_CLUSTER = 'wrong_cluster';
 
 export interface Credentials {
   /** A token of a secured cluster. */
@@ -29,14 +34,17 @@ export class Endpoint {
   readonly #agent: http.Agent;
   readonly #headers: http.OutgoingHttpHeaders;
   readonly #clockTokens = new ClockTokens();
+  readonly #cluster: ClusterTracker;
   #isSuspected = false;
+  #isIdentifying = false;
   #nextProbeMs = 0;
 
-  constructor(url: string, { token, ca }: Credentials) {
+  constructor(url: string, { token, ca }: Credentials, cluster: ClusterTracker) {
     if (!/^https?:\/\//.test(url) || !URL.canParse(url) || new URL(url).pathname !== '/') {
       throw new TypeError(`an endpoint must be http://HOST:PORT or https://HOST:PORT, but is '${url}'`);
     }
     this.#url = new URL(url);
+    this.#cluster = cluster;
     if (token !== undefined && !this.#isSecure()) throw new TypeError(`a token needs https, but an endpoint is '${url}'`);
     this.#headers = token === undefined ? {} : { authorization: `Bearer ${token.trim()}` };
     http.validateHeaderValue('authorization', this.#headers.authorization ?? '');
@@ -57,23 +65,53 @@ export class Endpoint {
   probeIfDue(): void {
     if (!this.#isSuspected || performance.now() < this.#nextProbeMs) return;
     this.#nextProbeMs = Infinity;
-    const probe = this.sendRequest({ method: 'GET', path: '/readyz' });
-    const timer = setTimeout(probe.cancel, PROBE_TIMEOUT_MS).unref();
-    void probe.response.then(({ outcome }) => {
-      clearTimeout(timer);
-      this.#isSuspected = outcome !== 'ok';
+    this.identifyCluster();
+    void this.#sendProbe({ method: 'GET', path: '/readyz' }).then(({ outcome }) => {
+      this.#isSuspected = outcome !== 'ok' || this.#findMismatch() !== undefined;
       this.#nextProbeMs = performance.now() + PROBE_INTERVAL_MS;
     });
   }
 
+  /** Asks the endpoint, in the background, which cluster it serves. */
+  identifyCluster(): void {
+    if (this.#isIdentifying) return;
+    this.#isIdentifying = true;
+    void this.#sendProbe(STATUS_REQUEST).then(() => (this.#isIdentifying = false));
+  }
+
   /** A failure of the transport is the response `unknown`, with the reason `unreachable`. */
   sendRequest(request: HttpRequest): Exchange<Envelope> {
+    const mismatch = this.#findMismatch();
+    if (mismatch) return { response: Promise.resolve(mismatch), cancel: () => {} };
+    const { response, cancel } = this.#sendUnchecked(request);
+    return { response: response.then((envelope) => this.#findMismatch() ?? envelope), cancel };
+  }
+
+  /** Its `response` resolves at the response's head. */
+  openStream(request: HttpRequest): Exchange<http.IncomingMessage> {
+    const mismatch = this.#findMismatch();
+    return mismatch ? { response: Promise.reject(new SunlogError(mismatch)), cancel: () => {} } : this.#openExchange(request);
+  }
+
+  #findMismatch(): Envelope | undefined {
+    const message = this.#cluster.findMismatch(this.#url.origin);
+    return message === undefined ? undefined : createUnknown(WRONG_CLUSTER, message);
+  }
+
+  async #sendProbe(request: HttpRequest): Promise<Envelope> {
+    const probe = this.#sendUnchecked(request);
+    const timer = setTimeout(probe.cancel, PROBE_TIMEOUT_MS).unref();
+    return probe.response.finally(() => clearTimeout(timer));
+  }
+
+  #sendUnchecked(request: HttpRequest): Exchange<Envelope> {
     const sendTime = readClocks();
     const clockFields = request.takesClockToken ? this.#clockTokens.selectFields(sendTime) : {};
-    const exchange = this.openExchange({ ...request, path: appendQuery(request.path, clockFields) });
+    const exchange = this.#openExchange({ ...request, path: appendQuery(request.path, clockFields) });
     const response = exchange.response.then(readEnvelope).then(
       (envelope) => {
         this.#clockTokens.recordResponse(envelope, sendTime);
+        if (request.path.startsWith(STATUS_PATH)) this.#cluster.recordStatus(this.#url.origin, envelope as ClusterStatus);
         return envelope;
       },
       (error: unknown) => this.describeError(error),
@@ -81,9 +119,10 @@ export class Endpoint {
     return { response, cancel: exchange.cancel };
   }
 
-  /** Its `response` resolves at the response's head. */
-  openExchange({ method, path, body }: HttpRequest): Exchange<http.IncomingMessage> {
-    const headers = body === undefined ? this.#headers : { ...this.#headers, 'content-type': 'application/json' };
+  #openExchange({ method, path, body }: HttpRequest): Exchange<http.IncomingMessage> {
+    const headers = { ...this.#headers };
+    if (body !== undefined) headers['content-type'] = 'application/json';
+    if (this.#cluster.clusterId !== undefined) headers['sunlog-cluster-id'] = encodeURIComponent(this.#cluster.clusterId);
     const request = (this.#isSecure() ? https : http).request(this.#url, { agent: this.#agent, method, path, headers });
     return {
       response: new Promise((resolve, reject) => request.on('response', resolve).on('error', reject).end(body)),

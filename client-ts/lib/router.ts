@@ -1,4 +1,5 @@
-import { Endpoint, type Credentials, type Exchange } from './endpoint.js';
+import { ClusterTracker } from './cluster-tracker.js';
+import { Endpoint, STATUS_REQUEST, WRONG_CLUSTER, type Credentials, type Exchange } from './endpoint.js';
 import type { HttpRequest } from './http-request.js';
 import { createUnknown, describeFailure, type Envelope } from './results.js';
 
@@ -24,13 +25,16 @@ export function computeBackoffMs(failureCount: number): number {
 export class Router {
   readonly #endpoints: Endpoint[];
   readonly #closeListeners = new Set<() => void>();
+  readonly #cluster: ClusterTracker;
+  #hasComparedEndpoints = false;
   #isClosed = false;
 
-  constructor(urls: readonly string[], credentials: Credentials) {
+  constructor(urls: readonly string[], credentials: Credentials, clusterId: string | undefined) {
     if (!Array.isArray(urls) || urls.length === 0) {
       throw new TypeError(`endpoints must be an array of at least one URL, but is ${JSON.stringify(urls)}`);
     }
-    this.#endpoints = urls.map((url) => new Endpoint(url, credentials));
+    this.#cluster = new ClusterTracker(new Set(urls).size, clusterId);
+    this.#endpoints = urls.map((url) => new Endpoint(url, credentials, this.#cluster));
   }
 
   get isClosed(): boolean {
@@ -43,11 +47,27 @@ export class Router {
     return this.#endpoints.toSorted((first, second) => Number(first.isSuspected) - Number(second.isSuspected));
   }
 
+  /** Learns the id that each request names, unless it is known. Returns the failure, if any. */
+  async identifyCluster(deadlineMs: number): Promise<Envelope | undefined> {
+    if (this.#cluster.clusterId === undefined) {
+      const { response } = await this.#sendAttempts(STATUS_REQUEST, deadlineMs);
+      if (response.outcome !== 'ok') return response;
+    }
+    if (!this.#hasComparedEndpoints && !this.#isClosed) this.#endpoints.forEach((endpoint) => endpoint.identifyCluster());
+    this.#hasComparedEndpoints = true;
+    return undefined;
+  }
+
+  async deliverRequest(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
+    const failure = await this.identifyCluster(deadlineMs);
+    return failure ? { response: failure, hasOtherAttempts: false } : this.#sendAttempts(request, deadlineMs);
+  }
+
   /**
    * Resends `request` unchanged, each time to the next endpoint. It does not wait for a silent
    * endpoint, but still takes its response: a copy of a write is harmless.
    */
-  deliverRequest(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
+  #sendAttempts(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
     if (this.#isClosed) return Promise.resolve({ response: CLIENT_CLOSED, hasOtherAttempts: false });
     const endpoints = this.rankEndpoints();
     const attempts = new Map<Endpoint, Exchange<Envelope> & { startMs: number }>();
@@ -80,6 +100,7 @@ export class Router {
         if (!attempts.delete(endpoint)) return;
         if (response.outcome !== 'unknown' || response.reason === 'session_expired') return finishCall(response);
         if (response.reason !== 'overloaded') endpoint.markSuspected();
+        if (response.reason === WRONG_CLUSTER) endpoint.identifyCluster();
         lastFailure = response;
         scheduleAttempt(computeBackoffMs(++failureCount));
       };

@@ -67,9 +67,17 @@ export async function* followSeats(
   let failureCount = 0;
   let endpoints: Endpoint[] = [];
   while (!router.isClosed && !signal?.aborted) {
+    const failure = await router.identifyCluster(performance.now() + SILENCE_TIMEOUT_MS);
+    if (router.isClosed || signal?.aborted) return;
+    if (failure) {
+      if (failure.outcome !== 'unknown') throw new SunlogError(failure);
+      if (!isInterrupted) yield { type: 'interrupted', cause: failure };
+      isInterrupted = true;
+      continue;
+    }
     if (endpoints.length === 0) endpoints = router.rankEndpoints();
     const endpoint = endpoints.shift()!;
-    const exchange = endpoint.openExchange(encodeRequest(ROUTE, { event_id: eventId, resume_token }));
+    const exchange = endpoint.openStream(encodeRequest(ROUTE, { event_id: eventId, resume_token }));
     signal?.addEventListener('abort', exchange.cancel);
     // The timer runs only while this waits for the server, not for the consumer.
     let timer = setTimeout(exchange.cancel, SILENCE_TIMEOUT_MS);

@@ -9,13 +9,22 @@ import { createRange, waitUntil } from './support.js';
 
 const OK = { outcome: 'ok', index: 1 };
 const NO_LEADER = { outcome: 'unknown', reason: 'no_leader' };
+const WRONG_CLUSTER = { outcome: 'unknown', reason: 'wrong_cluster' };
 const RECORD = { data: 'eA==' };
 
-/** `respond` gets each request but those for a client id, and returns its response or nothing. */
+/**
+ * `respond` gets each request but those for a client id or the status, and returns its response or
+ * nothing. The server refuses a request for another cluster than that of its `status`.
+ */
 async function startServer(context, respond) {
   let clientCount = 0;
+  let statusCount = 0;
   const requests = [];
+  const status = { ...OK, cluster_id: 'sales' };
   const server = http.createServer(async (message, response) => {
+    if (message.url.startsWith('/v1/status')) return response.end(JSON.stringify(status), () => statusCount++);
+    const expectedId = message.headers['sunlog-cluster-id'] ?? status.cluster_id;
+    if (message.url !== '/readyz' && expectedId !== status.cluster_id) return response.writeHead(503).end(JSON.stringify(WRONG_CLUSTER));
     if (message.url === '/v1/clients') return response.end(JSON.stringify({ ...OK, client_id: `c${++clientCount}` }));
     const request = { url: message.url, ...(message.method === 'POST' && (await json(message))) };
     requests.push(request);
@@ -24,7 +33,7 @@ async function startServer(context, respond) {
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   context.after(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${server.address().port}`, requests };
+  return { url: `http://127.0.0.1:${server.address().port}`, requests, status, getStatusCount: () => statusCount };
 }
 
 function createClient(context, servers, options) {
@@ -58,6 +67,55 @@ test('a refusal after an attempt with an unknown outcome is unknown, and a resen
   assert.deepEqual(await client.resendWrite(unknown), OK);
   assert.deepEqual(await client.appendRecord(RECORD), forbidden);
   assert.deepEqual(server.requests.flatMap(({ sequence }) => sequence ?? []), [1, 1, 1, 1, 2]);
+});
+
+test('a refusal of a write that the caller has numbered is unknown, as an earlier process may have sent it', async (context) => {
+  const responses = ['invalid_client_id', 'forbidden', 'sequence_reused'].map((reason) => ({ outcome: 'invalid', reason }));
+  const client = createClient(context, [await startServer(context, () => responses.shift())]);
+  const sendWrite = async () => {
+    const { outcome, reason } = await client.appendRecord({ ...RECORD, client_id: 'stored', sequence: 1 });
+    return `${outcome} ${reason}`;
+  };
+
+  assert.equal(await sendWrite(), 'unknown invalid_client_id');
+  assert.equal(await sendWrite(), 'unknown unconfirmed');
+  assert.equal(await sendWrite(), 'invalid sequence_reused');
+});
+
+/** Returns three servers, whose answers have the indexes 0 to 2. */
+function startServers(context) {
+  return Promise.all(createRange(3).map((index) => startServer(context, () => ({ ...OK, index }))));
+}
+
+test('another cluster at a reused address is not used, and a restore of most endpoints is', async (context) => {
+  const servers = await startServers(context);
+  const client = createClient(context, servers, { timeoutMs: 5_000 });
+  assert.equal((await client.listEvents()).index, 0);
+  await waitUntil(() => servers.every(({ getStatusCount }) => getStatusCount() > 0));
+
+  Object.assign(servers[0].status, { cluster_id: 'restored', restored: true });
+  assert.equal((await client.listEvents()).index, 1);
+
+  Object.assign(servers[1].status, servers[0].status);
+  await waitUntil(async () => (await client.listEvents()).index === 0);
+});
+
+test('a client does not follow its only endpoint to an unrelated cluster', async (context) => {
+  const server = await startServer(context, () => OK);
+  const client = createClient(context, [server], { timeoutMs: 500 });
+  await waitUntil(async () => (await client.listEvents()).outcome === 'ok');
+
+  server.status.cluster_id = 'trial';
+
+  assert.equal((await client.listEvents()).outcome, 'unknown');
+  assert.equal((await client.followSeats('gala').next()).value.cause.reason, 'wrong_cluster');
+});
+
+test('clusterId excludes another cluster from the first request on', async (context) => {
+  const servers = await startServers(context);
+  servers[0].status.cluster_id = servers[1].status.cluster_id = 'trial';
+
+  assert.equal((await createClient(context, servers, { clusterId: 'sales' }).listEvents()).index, 2);
 });
 
 test('only later writes take a new client id after session_expired', async (context) => {

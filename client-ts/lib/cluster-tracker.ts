@@ -1,0 +1,58 @@
+/** The fields of a status that identify its cluster. */
+export interface ClusterStatus {
+  cluster_id?: string;
+  restored?: boolean;
+}
+
+/**
+ * Decides which cluster a client uses, since another one can take over an endpoint's address. The
+ * rules are those of the Java client; see journal/cluster-identity-in-clients.md.
+ */
+export class ClusterTracker {
+  readonly #endpointCount: number;
+  readonly #isConfigured: boolean;
+  readonly #reportedIds = new Map<string, string>();
+  /** The endpoints that have ever reported `clusterId`. */
+  #members = new Set<string>();
+  #clusterId: string | undefined;
+
+  /** Without `configuredId`, the first status decides. */
+  constructor(endpointCount: number, configuredId: string | undefined) {
+    if (configuredId !== undefined && (typeof configuredId !== 'string' || configuredId === '')) {
+      throw new TypeError(`clusterId must be a non-empty string, but is ${JSON.stringify(configuredId)}`);
+    }
+    this.#endpointCount = endpointCount;
+    this.#isConfigured = configuredId !== undefined;
+    this.#clusterId = configuredId;
+  }
+
+  get clusterId(): string | undefined {
+    return this.#clusterId;
+  }
+
+  recordStatus(endpoint: string, { cluster_id: id, restored }: ClusterStatus): void {
+    if (!id) return;
+    this.#reportedIds.set(endpoint, id);
+    this.#clusterId ??= id;
+    if (id === this.#clusterId) return void this.#members.add(endpoint);
+    const reporters = [...this.#reportedIds.keys()].filter((each) => this.#reportedIds.get(each) === id);
+    // A restore changes the id, and the first status may have come from another cluster.
+    if (!this.#isConfigured && this.#isMajority(reporters.length) && (restored || !this.#isMajority(this.#members.size))) {
+      this.#clusterId = id;
+      this.#members = new Set(reporters);
+    }
+  }
+
+  /** Returns why the client must not use `endpoint`, if so. */
+  findMismatch(endpoint: string): string | undefined {
+    if (!this.#isConfigured && this.#members.size > 0 && this.#reportedIds.size >= 2 * this.#members.size) {
+      return `the endpoints serve different clusters, and clusterId is not set: ${JSON.stringify(Object.fromEntries(this.#reportedIds))}`;
+    }
+    const id = this.#reportedIds.get(endpoint) ?? this.#clusterId;
+    return id === this.#clusterId ? undefined : `${endpoint} serves the cluster '${id}', expected '${this.#clusterId}'`;
+  }
+
+  #isMajority(count: number): boolean {
+    return 2 * count > this.#endpointCount;
+  }
+}
