@@ -11,7 +11,7 @@ No figure of ours showed it, because all were taken on open connections.
 ## Cause
 
 The listeners share the client loops, which poll at an interval of up to 8 ms while requests arrive. Netty 4.2.21's epoll listener continues to accept only if the new descriptor equals an attempted byte count of 1, so it takes one connection in a poll: 125 a second.
-[An earlier entry](independent-test-edge.md) assumed 16, which holds only for NIO. The peers' transport uses neither epoll's listener nor the pacer.
+[An earlier entry](independent-test-edge.md) assumed 16, which holds only for NIO. The peers' listener has the same limit, but is not paced and has few connections.
 
 ## Fix
 

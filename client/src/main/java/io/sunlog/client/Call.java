@@ -97,17 +97,23 @@ final class Call {
     return (write && !ChangeFields.isChange(request)) || ClockFields.isInventoryRead(request);
   }
 
-  /** Returns whether the caller of a forwarded request has left or passed its deadline. */
+  /** Returns whether every caller of a forwarded request has left or passed its deadline. */
   boolean isAbandoned() {
     return callback instanceof ForwardingCallback forwarding
-        && (forwarding.isCancelled() || forwarding.getRemainingNanos() <= 0);
+        && (forwarding.isCancelled() || forwarding.getRemainingNanos() <= 0)
+        && sharingCalls.stream().allMatch(Call::isAbandoned);
   }
 
-  /** Returns the time until the deadline of a forwarded request, or else the largest value. */
+  /** Returns the time until the last deadline of a forwarded request, or else the largest value. */
   long getCallerTimeoutNanos() {
-    return callback instanceof ForwardingCallback forwarding
-        ? forwarding.getRemainingNanos()
-        : Long.MAX_VALUE;
+    long timeoutNanos =
+        callback instanceof ForwardingCallback forwarding
+            ? forwarding.getRemainingNanos()
+            : Long.MAX_VALUE;
+    for (Call sharing : sharingCalls) {
+      timeoutNanos = Math.max(timeoutNanos, sharing.getCallerTimeoutNanos());
+    }
+    return timeoutNanos;
   }
 
   boolean mayBeUploading(long nowNanos) {

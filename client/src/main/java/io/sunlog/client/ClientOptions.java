@@ -21,6 +21,7 @@ public final class ClientOptions {
   private int connectionsPerReplica;
   private @Nullable EventLoopGroup eventLoopGroup;
   private @Nullable Credentials credentials;
+  private @Nullable String clusterId;
   private boolean clockTokensEnabled = true;
   private boolean readSharingEnabled = true;
   private boolean connectionRotationEnabled;
@@ -88,6 +89,22 @@ public final class ClientOptions {
   public ClientOptions setCredentials(@Nullable Credentials credentials) {
     this.credentials = credentials;
     return this;
+  }
+
+  /**
+   * Uses only the endpoints that serve the cluster with this {@code cluster_id}. By default the
+   * client takes the id from the first endpoint that answers, and follows a restore.
+   */
+  public ClientOptions setClusterId(String clusterId) {
+    if (clusterId.isEmpty()) {
+      throw new IllegalArgumentException("clusterId must not be empty");
+    }
+    this.clusterId = clusterId;
+    return this;
+  }
+
+  @Nullable String getClusterId() {
+    return clusterId;
   }
 
   /**

@@ -44,6 +44,12 @@ final class Dispatcher {
   /** A longer queue for one connection would only add to every request's latency. */
   private static final long MAX_SEND_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
+  /**
+   * A gRPC message above 4 MiB ends the stream that all calls share. The rest is reserved for the
+   * fields of the session and the batch.
+   */
+  private static final int MAX_REQUEST_BYTES = (4 << 20) - 1024;
+
   private static final long TICK_MILLIS = 10;
   private static final int MAX_CALLS_PER_DRAIN = 2_048;
 
@@ -61,6 +67,7 @@ final class Dispatcher {
   private final int maxInFlightRequests;
   private final List<Gateway> gateways;
   private final Router router;
+  private final ClusterTracker clusterTracker;
   private final SharedReads sharedReads;
   private final boolean readSharingEnabled;
   private final Queue<Call> submittedCalls = new ConcurrentLinkedQueue<>();
@@ -102,6 +109,7 @@ final class Dispatcher {
             .map(endpoint -> new Gateway(this, connectionFactory, endpoint))
             .toList();
     router = new Router(gateways);
+    clusterTracker = new ClusterTracker(gateways.size(), options.getClusterId());
     sharedReads = new SharedReads(loop, this::sendCall);
     readSharingEnabled = options.isReadSharingEnabled();
   }
@@ -137,6 +145,10 @@ final class Dispatcher {
     return router;
   }
 
+  ClusterTracker getClusterTracker() {
+    return clusterTracker;
+  }
+
   List<Gateway> getGateways() {
     return gateways;
   }
@@ -151,6 +163,12 @@ final class Dispatcher {
 
   /** Hands {@code call} to the event loop, or refuses it at once. Any thread may call it. */
   void submitCall(Call call) {
+    int sizeBytes = call.request.getSerializedSize();
+    if (sizeBytes > MAX_REQUEST_BYTES) {
+      String message = "the request has " + sizeBytes + " bytes; limit " + MAX_REQUEST_BYTES;
+      notifyCaller(call, Responses.createInvalid("too_large", message));
+      return;
+    }
     call.admitted = true;
     if (inFlightCount.incrementAndGet() > maxInFlightRequests) {
       String message = "the client has maxInFlightRequests " + maxInFlightRequests + " in flight";
@@ -213,7 +231,7 @@ final class Dispatcher {
     }
     if (call.sequencer != null) {
       call.sequencer.startCall(call);
-    } else if (!sharedReads.offerCall(call, recentTimeNanos)) {
+    } else if (!readSharingEnabled || !sharedReads.offerCall(call, recentTimeNanos)) {
       sendCall(call);
     }
   }
@@ -311,9 +329,7 @@ final class Dispatcher {
     if (call.sequencer != null) {
       call.sequencer.recordCompletion(call, finalResponse);
     }
-    if (readSharingEnabled) {
-      sharedReads.recordResponse(call, response);
-    }
+    sharedReads.recordResponse(call, response);
     notifyCaller(call, finalResponse);
     for (Call sharing : call.sharingCalls) {
       if (sharing.keepsEncodings) {

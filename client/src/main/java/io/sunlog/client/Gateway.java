@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Connection;
@@ -295,16 +296,42 @@ final class Gateway {
       recordUnreachable("status is " + new SunlogException(response).getMessage());
       return;
     }
+    answeredProbe = true;
+    if (!checkCluster(response.getStatus())) {
+      return;
+    }
     long nowNanos = dispatcher.readClock();
     health.recordProbeResponse(nowNanos, response.getStatus());
     backlogWindow.recordProbeResponse(
         health.getRoundTripNanos(),
         nowNanos - health.getProbeStartNanos() - health.getRoundTripNanos());
-    answeredProbe = true;
     lastFailure = null;
     refusal = null;
     dispatcher.updateRoutes();
     sendProbeIfDue(nowNanos);
+  }
+
+  /**
+   * Returns false, and records the replica as unreachable, unless it is of the client's cluster.
+   */
+  private boolean checkCluster(ReplicaStatus status) {
+    ClusterTracker tracker = dispatcher.getClusterTracker();
+    if (tracker.recordStatus(endpoint, status)) {
+      // A stream names its cluster only at its start.
+      for (Gateway gateway : dispatcher.getGateways()) {
+        gateway.forEachLink(link -> link.onFailure("the endpoints' cluster has changed"));
+      }
+      return false;
+    }
+    String mismatch = tracker.findMismatch(endpoint);
+    if (mismatch != null) {
+      if (!mismatch.equals(lastFailure)) {
+        LOGGER.warn("Ignoring the endpoint {}: {}", endpoint, mismatch);
+      }
+      health.recordFailure();
+      recordUnreachable(mismatch);
+    }
+    return mismatch == null;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -411,6 +411,11 @@ final class Link implements Connection.Listener {
   }
 
   @Override
+  public String getClusterHeader() {
+    return dispatcher.getClusterTracker().getHeaderValue();
+  }
+
+  @Override
   public boolean isPending(long requestId) {
     Call call = attempts.findCall(requestId);
     if (call != null && call.isAbandoned()) {

@@ -185,6 +185,8 @@ public final class SeatStream implements AutoCloseable {
         return;
       }
       if (response.getOutcome() == Outcome.OUTCOME_OK) {
+        // A gRPC connection reports only large reads as socket bytes.
+        onSocketBytes();
         acceptUpdate(response);
       } else if (RetryPolicy.isRetryable(response)) {
         failedEndpoints.add(endpoint);

@@ -3,16 +3,15 @@ package io.sunlog.client;
 import com.google.protobuf.Message;
 import io.sunlog.api.ChangeFields;
 import io.sunlog.api.WriteIdentity;
-import io.sunlog.api.v1.AnnounceSaleRequest;
-import io.sunlog.api.v1.GetPolicyRequest;
 import io.sunlog.api.v1.Outcome;
-import io.sunlog.api.v1.RecoverRequest;
 import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Responses;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +20,15 @@ import org.jspecify.annotations.Nullable;
  * closing. It takes its id at its first write, and a new one after {@code session_expired}.
  */
 public final class Session {
-  /** A gRPC message is at most 4 MiB; the rest is reserved for the session fields. */
-  private static final int MAX_REQUEST_BYTES = (4 << 20) - 1024;
-
-  private static final long MAX_SALE_DELAY_MILLIS = TimeUnit.DAYS.toMillis(30);
-
-  private static final Request GET_POLICY =
-      Request.newBuilder().setGetPolicy(GetPolicyRequest.getDefaultInstance()).build();
-
-  private static final RecoverRequest CONFIRMATION_WITHOUT_TOKEN =
-      RecoverRequest.newBuilder().setConfirm(true).build();
+  /** The frequent reads have only ids and tokens, in which a question mark matches nothing. */
+  private static final Set<OperationCase> UNCHECKED_OPERATIONS =
+      EnumSet.of(
+          OperationCase.OPERATION_NOT_SET,
+          OperationCase.GET_SEAT,
+          OperationCase.GET_SEAT_RANGE,
+          OperationCase.GET_EVENT,
+          OperationCase.GET_HOLD,
+          OperationCase.GET_ORDER);
 
   private final SunlogClient client;
   private final Dispatcher dispatcher;
@@ -59,9 +57,9 @@ public final class Session {
    */
   public void submitRequest(Request request, ResponseCallback callback) {
     if (ChangeFields.isChange(request) && !hasClientId(request)) {
-      submitNewChange(fixOpening(request), callback);
-    } else if (request.getRecover().equals(CONFIRMATION_WITHOUT_TOKEN)) {
-      submitRecovery(request, callback);
+      new OperatorRequests(dispatcher, this::submitCall).submitWithRevision(request, callback);
+    } else if (OperatorRequests.needsRecoveryToken(request)) {
+      new OperatorRequests(dispatcher, this::submitCall).submitRecovery(request, callback);
     } else {
       submitCall(request, callback, 0);
     }
@@ -89,13 +87,9 @@ public final class Session {
       callback.onResponse(
           request,
           RetryPolicy.getFinalResponse(call, Responses.createInvalid("invalid_argument", message)));
-    } else if (request.getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) {
+    } else if (request.getOperationCase() == OperationCase.OPERATION_NOT_SET) {
       callback.onResponse(
           request, Responses.createInvalid("invalid_argument", "operation is not set"));
-    } else if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
-      String message =
-          "the request has " + request.getSerializedSize() + " bytes; limit " + MAX_REQUEST_BYTES;
-      callback.onResponse(request, Responses.createInvalid("too_large", message));
     } else {
       dispatcher.submitCall(call);
     }
@@ -106,91 +100,8 @@ public final class Session {
     return !clientId.isEmpty() && !PlaceholderTable.isPlaceholder(clientId);
   }
 
-  /** Replaces an announcement's valid delay with a time, so that all attempts are equal. */
-  private static Request fixOpening(Request change) {
-    AnnounceSaleRequest sale = change.getAnnounceSale();
-    long delayMillis = sale.getDelayMs();
-    if (!sale.hasDelayMs()
-        || sale.hasOpensAtMs()
-        || delayMillis < 0
-        || delayMillis > MAX_SALE_DELAY_MILLIS) {
-      return change;
-    }
-    long openingMillis = System.currentTimeMillis() + delayMillis;
-    return change.toBuilder()
-        .setAnnounceSale(sale.toBuilder().clearDelayMs().setOpensAtMs(openingMillis))
-        .build();
-  }
-
-  /**
-   * The revision keeps an attempt that is delayed beyond the timeout from undoing a later change.
-   */
-  private void submitNewChange(Request change, ResponseCallback callback) {
-    if (ChangeFields.readExpectedRevision(change).isPresent()) {
-      submitCall(change, callback, 0);
-      return;
-    }
-    submitSteps(
-        GET_POLICY,
-        change,
-        response ->
-            response.hasPolicyResult()
-                ? ChangeFields.setExpectedRevision(change, response.getPolicyResult().getRevision())
-                : null,
-        callback);
-  }
-
-  /** Gets a token first, so that all attempts start at most one recovery. */
-  private void submitRecovery(Request request, ResponseCallback callback) {
-    submitSteps(
-        request.toBuilder()
-            .setRecover(CONFIRMATION_WITHOUT_TOKEN.toBuilder().setPrepare(true))
-            .build(),
-        request,
-        response -> {
-          String token = response.getRecovery().getToken();
-          return token.isEmpty()
-              ? null
-              : request.toBuilder()
-                  .setRecover(CONFIRMATION_WITHOUT_TOKEN.toBuilder().setToken(token))
-                  .build();
-        },
-        callback);
-  }
-
-  /**
-   * Sends {@code first}, which has no effect, and then the form of {@code request} that {@code
-   * completeRequest} returns for its response. If that is null, {@code request} fails unsent.
-   */
-  private void submitSteps(
-      Request first,
-      Request request,
-      Function<Response, @Nullable Request> completeRequest,
-      ResponseCallback callback) {
-    long startNanos = dispatcher.getTimeNanos();
-    ResponseCallback submitSecond =
-        (sent, response) -> {
-          Request completed = completeRequest.apply(response);
-          if (completed != null) {
-            submitCall(completed, callback, Math.max(1, dispatcher.getTimeNanos() - startNanos));
-          } else if (response.getOutcome() == Outcome.OUTCOME_OK) {
-            callback.onResponse(
-                request,
-                Responses.createUnknown(
-                    "unconfirmed", "the answer to " + first.getOperationCase() + " has no result"));
-          } else {
-            // An earlier resend of a placeholder may take effect.
-            Call call = new Call(request, callback);
-            call.uncertain = call.write && !WriteIdentity.readFrom(request).clientId().isEmpty();
-            callback.onResponse(request, RetryPolicy.getFinalResponse(call, response));
-          }
-        };
-    submitCall(first, submitSecond, 0);
-  }
-
-  /** The text of other requests is an id or a token, in which a question mark matches nothing. */
   private static @Nullable String findMalformedField(Request request) {
-    if (!WriteIdentity.isWrite(request) && !request.hasListHolds() && !request.hasListOrders()) {
+    if (UNCHECKED_OPERATIONS.contains(request.getOperationCase())) {
       return null;
     }
     var operation =

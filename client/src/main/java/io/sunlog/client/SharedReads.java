@@ -33,6 +33,9 @@ final class SharedReads {
 
   private static final int MAX_SERIES_COUNT = 256;
 
+  /** Above the size of a valid read. A series retains its request after the answer. */
+  private static final int MAX_REQUEST_BYTES = 512;
+
   /** The calls with one request. */
   private static final class Series {
     /** 0 if the answer is small. */
@@ -108,7 +111,9 @@ final class SharedReads {
   }
 
   private static boolean isSharable(Call call) {
-    return call.request.hasGetEvent() && call.pinnedGateway == null;
+    return call.request.hasGetEvent()
+        && call.pinnedGateway == null
+        && call.request.getSerializedSize() <= MAX_REQUEST_BYTES;
   }
 
   private void sendCalls(Series series) {

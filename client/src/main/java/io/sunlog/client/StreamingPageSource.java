@@ -40,6 +40,7 @@ final class StreamingPageSource implements PageSource {
   <Q> StreamingPageSource(
       Endpoint endpoint,
       @Nullable Credentials credentials,
+      String clusterHeader,
       EventLoop loop,
       MethodDescriptor<Q, Response> method,
       Q request) {
@@ -48,6 +49,7 @@ final class StreamingPageSource implements PageSource {
             endpoint.host(),
             endpoint.port(),
             credentials,
+            () -> clusterHeader,
             loop,
             Runnable::run,
             () -> lastBytesNanos = System.nanoTime());

@@ -155,12 +155,13 @@ public final class SunlogClient implements AutoCloseable {
 
   /**
    * Submits another caller's request with this client's routing and retries, but in no session. A
-   * write keeps its client id and sequence, even if they are missing. An invalid outcome describes
-   * only this submission, so the caller must account for its own earlier ones. A {@link
-   * ForwardingCallback} passes on the other caller's deadline and cancellation.
+   * write keeps its client id and sequence, even if they are missing. An operator's change without
+   * them gets a new client id, and a recovery a token, so that it runs at most once. An invalid
+   * outcome describes only this submission, so the caller must account for its own earlier ones. A
+   * {@link ForwardingCallback} passes on the other caller's deadline and cancellation.
    */
   public void forwardRequest(Request request, ResponseCallback callback) {
-    dispatcher.submitCall(new Call(request, callback));
+    new Forwarder(dispatcher).forwardRequest(request, callback);
   }
 
   /** Returns the status and operations calls. */
@@ -255,7 +256,12 @@ public final class SunlogClient implements AutoCloseable {
     return transport == Transport.HTTP
         ? new PollingPageSource(this, endpoint, request)
         : new StreamingPageSource(
-            endpoint, credentials, group.next(), SunlogGrpc.getStreamLogMethod(), request);
+            endpoint,
+            credentials,
+            getClusterHeader(),
+            group.next(),
+            SunlogGrpc.getStreamLogMethod(),
+            request);
   }
 
   SeatConnection openSeatConnection(
@@ -265,9 +271,21 @@ public final class SunlogClient implements AutoCloseable {
       SeatConnection.Listener listener) {
     return transport == Transport.HTTP
         ? new HttpSeatConnection(
-            endpoint.host(), endpoint.port(), credentials, ioLoop, request, listener)
+            endpoint.host(),
+            endpoint.port(),
+            credentials,
+            getClusterHeader(),
+            ioLoop,
+            request,
+            listener)
         : new GrpcSeatConnection(
-            endpoint.host(), endpoint.port(), credentials, ioLoop, request, listener);
+            endpoint.host(),
+            endpoint.port(),
+            credentials,
+            getClusterHeader(),
+            ioLoop,
+            request,
+            listener);
   }
 
   PageSource openBackupStream(Endpoint endpoint, BackupRequest request) {
@@ -275,7 +293,16 @@ public final class SunlogClient implements AutoCloseable {
       throw new IllegalStateException("a backup needs the transport STREAM or GRPC, not HTTP");
     }
     return new StreamingPageSource(
-        endpoint, credentials, group.next(), SunlogGrpc.getStreamBackupMethod(), request);
+        endpoint,
+        credentials,
+        getClusterHeader(),
+        group.next(),
+        SunlogGrpc.getStreamBackupMethod(),
+        request);
+  }
+
+  private String getClusterHeader() {
+    return dispatcher.getClusterTracker().getHeaderValue();
   }
 
   /** Starts {@code operation} and waits for its result, which the client timeout bounds. */

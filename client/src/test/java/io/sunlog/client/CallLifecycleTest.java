@@ -114,6 +114,20 @@ class CallLifecycleTest {
   }
 
   @Test
+  void lookupWithAnUnpairedSurrogateIsInvalid() {
+    String text = "ada" + (char) 0xd83c;
+    Request.Builder orders = Request.newBuilder();
+    orders.getListBuyerOrdersBuilder().setBuyer(text);
+    Request.Builder codes = Request.newBuilder();
+    codes.getListAccessCodesBuilder().setEventId("e").setCode(text);
+
+    for (Request lookup : List.of(orders.build(), codes.build())) {
+      assertThat(awaitResult(session.executeRequest(lookup)).response().getMessage())
+          .contains("unpaired surrogate");
+    }
+  }
+
+  @Test
   void requestsForClientIdsStayWithinTheRetryBudget() {
     refusesClientIds = true;
 

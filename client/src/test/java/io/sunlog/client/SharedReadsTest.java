@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SharedReadsTest {
-  private final SimulatedClient client = new SimulatedClient();
+  private SimulatedClient client = new SimulatedClient();
 
   @Test
   void equalReadsOfALargeSummaryShareOneRequestInEachInterval() {
@@ -33,6 +33,23 @@ class SharedReadsTest {
     client.runLoad(100, 30);
 
     assertThat(client.countAttempts()).isEqualTo(3000);
+  }
+
+  @Test
+  void noReadIsSharedIfSharingIsDisabled() {
+    client = new SimulatedClient(options -> options.setReadSharingEnabled(false));
+    startReading(2000);
+    client.runLoad(100, 30);
+
+    assertThat(client.countAttempts()).isEqualTo(3000);
+  }
+
+  @Test
+  void oversizedReadIsNotRetainedForSharing() {
+    client.onlyRequest = createRead("e".repeat(1000));
+    client.runLoad(1, 5);
+
+    assertThat(client.countAttempts()).isEqualTo(5);
   }
 
   @Test

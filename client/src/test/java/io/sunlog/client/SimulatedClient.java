@@ -100,7 +100,7 @@ final class SimulatedClient {
   }
 
   void forwardRequest(Request request, ResponseCallback callback) {
-    dispatcher.submitCall(new Call(request, callback));
+    new Forwarder(dispatcher).forwardRequest(request, callback);
   }
 
   int countAttempts() {

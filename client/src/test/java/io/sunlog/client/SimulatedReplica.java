@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import io.sunlog.api.ClockFields;
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ReplicaStatus;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -45,6 +47,12 @@ final class SimulatedReplica {
 
   /** How long the connection has taken no input. */
   long sendDelayMillis;
+
+  String clusterId = "sales";
+  boolean restored;
+
+  /** The requests that are neither probes, nor reads or writes of the inventory. */
+  final List<Request> controlRequests = new ArrayList<>();
 
   int attemptCount;
   int probeCount;
@@ -117,6 +125,9 @@ final class SimulatedReplica {
           reply = () -> sendResponse(listener, requestId, () -> OVERLOADED);
         } else {
           attemptCount++;
+          if (!ClockFields.isInventoryRead(request) && !WriteIdentity.isWrite(request)) {
+            controlRequests.add(request);
+          }
           usedCreditCount++;
           delayMillis += executionMillis;
           reply =
@@ -168,6 +179,7 @@ final class SimulatedReplica {
 
   private Response createStatus() {
     var status = ReplicaStatus.newBuilder().setRole(role).setReady(hasLeader);
+    status.setClusterId(clusterId).setRestored(restored);
     return FakeReplica.OK.toBuilder()
         .setStatus(status.setNotReadyReason(hasLeader ? "" : "no_leader"))
         .build();

@@ -65,6 +65,7 @@ class StreamingPageSourceTest {
           new StreamingPageSource(
               new Endpoint(address.getHostAddress(), server.getPort()),
               null,
+              "",
               group.next(),
               method.toBuilder(method.getRequestMarshaller(), new CountingMarshaller()).build(),
               ReadLogRequest.getDefaultInstance())) {

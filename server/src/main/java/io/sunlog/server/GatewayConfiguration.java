@@ -91,6 +91,6 @@ public record GatewayConfiguration(
   }
 
   ClientOptions createClientOptions() {
-    return new ClientOptions(replicas).setCredentials(credentials);
+    return new ClientOptions(replicas).setClusterId(clusterId).setCredentials(credentials);
   }
 }

@@ -50,12 +50,26 @@ record ServerDrain(SunlogNode node, ClientNetwork network, GrpcServer grpc, Http
         network.getConnectionCount());
   }
 
-  /** Returns whether {@code condition} held for {@code period} within the step's timeout. */
+  /** Waits until a gateway has had no pending request for the quiet period, or for the timeout. */
+  static void waitUntilIdle(BooleanSupplier idle) throws InterruptedException {
+    // A request that was pending at the start has its answer within the timeout.
+    if (!waitUntil(idle, QUIET_PERIOD, () -> false)) {
+      Thread.sleep(QUIET_PERIOD);
+    }
+  }
+
   private boolean waitUntil(BooleanSupplier condition, Duration period)
+      throws InterruptedException {
+    return waitUntil(condition, period, node.getTerminationFuture()::isDone);
+  }
+
+  /** Returns whether {@code condition} held for {@code period} within the step's timeout. */
+  private static boolean waitUntil(
+      BooleanSupplier condition, Duration period, BooleanSupplier stopped)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     long lastFalseNanos = startNanos;
-    while (!node.getTerminationFuture().isDone()) {
+    while (!stopped.getAsBoolean()) {
       if (!condition.getAsBoolean()) {
         lastFalseNanos = System.nanoTime();
       } else if (hasElapsed(lastFalseNanos, period)) {

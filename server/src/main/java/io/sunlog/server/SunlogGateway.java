@@ -38,9 +38,6 @@ public final class SunlogGateway implements AutoCloseable {
   /** An idle client probes the readiness every 500 ms. */
   private static final Duration READINESS_DELAY = Duration.ofSeconds(1);
 
-  /** Lets the last responses leave. */
-  private static final Duration QUIET_PERIOD = Duration.ofMillis(300);
-
   /** The upstream connections take no more descriptors than the peers of this many replicas. */
   private static final int RESERVED_REPLICA_COUNT = 9;
 
@@ -69,6 +66,7 @@ public final class SunlogGateway implements AutoCloseable {
       ConfigurationWatcher.watchSecurity(background, security);
       service =
           new GatewayService(
+              configuration.clusterId(),
               configuration.gatewayId(),
               configuration.createClientOptions().setTimeout(REQUEST_TIMEOUT),
               network);
@@ -117,11 +115,7 @@ public final class SunlogGateway implements AutoCloseable {
       Thread.sleep(READINESS_DELAY);
       grpc.startDrain();
       http.startDrain();
-      long deadlineNanos = System.nanoTime() + REQUEST_TIMEOUT.toNanos();
-      while (service.getInFlightCount() > 0 && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(10);
-      }
-      Thread.sleep(QUIET_PERIOD);
+      ServerDrain.waitUntilIdle(() -> service.getInFlightCount() == 0);
     } finally {
       close();
     }

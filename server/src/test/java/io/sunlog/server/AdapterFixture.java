@@ -136,7 +136,7 @@ final class AdapterFixture {
     return configuration.getClientSecurity().isEnabled();
   }
 
-  private <T extends AutoCloseable> T registerResource(T resource) {
+  <T extends AutoCloseable> T registerResource(T resource) {
     resources.push(resource);
     return resource;
   }

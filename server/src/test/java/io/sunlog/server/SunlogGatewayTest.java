@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,9 +55,17 @@ class SunlogGatewayTest {
   private static final class Watcher implements SeatStream.Listener {
     final SeatStates seats = new SeatStates();
     final CompletableFuture<Response> end = new CompletableFuture<>();
+    final AtomicInteger updateCount = new AtomicInteger();
+    final AtomicInteger interruptionCount = new AtomicInteger();
+
+    @Override
+    public void onInterruption(Response cause) {
+      interruptionCount.incrementAndGet();
+    }
 
     @Override
     public void onUpdate(long index, SeatUpdate update) {
+      updateCount.incrementAndGet();
       seats.applyUpdate(update);
     }
 
@@ -202,6 +211,86 @@ class SunlogGatewayTest {
     inventory.createOrder(createOrder(3)).getValueOrThrow();
 
     watcher.waitForStates("sffs");
+  }
+
+  @Test
+  void anonymousChangeRunsUnderAClientId() throws Exception {
+    startCluster(1, 1);
+    try (RawHttpClient http = new RawHttpClient(configurations.getFirst().httpAddress())) {
+      long revision = http.sendGet("/v1/admin/policy").body().get("revision").asLong();
+      String change = "{'objective': 'mean', 'expected_revision': " + revision + "}";
+
+      assertThat(http.sendPost("/v1/admin/policy", change.replace('\'', '"')).status())
+          .isEqualTo(200);
+      assertThat(http.sendGet("/v1/admin/policy").body().get("revision").asLong())
+          .isEqualTo(revision + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void clientOfAnotherClusterGetsNoAnswer(Transport transport) throws Exception {
+    startCluster(1, 1);
+    createEvent(connectClient(transport).getInventory(), "gala");
+    GatewayConfiguration gateway = configurations.getFirst();
+    String address =
+        Addresses.formatAddress(
+            transport == Transport.HTTP ? gateway.httpAddress() : gateway.grpcAddress());
+    var options = new ClientOptions(List.of(address)).setTransport(transport);
+    try (SunlogClient client =
+        SunlogClient.connect(options.setClusterId("other").setTimeout(Duration.ofMillis(500)))) {
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(client.getInventory().getSeat("gala", 0).response().getMessage())
+                      .contains("serves the cluster 'test', expected 'other'"));
+    }
+  }
+
+  @Test
+  void gatewayOfAnotherClusterIsNotReady() throws Exception {
+    startCluster(1, 0);
+    List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(2);
+    resources.push(
+        new SunlogGateway(
+            new GatewayConfiguration(
+                "other",
+                "gateway",
+                addresses.get(0),
+                addresses.get(1),
+                ClientSecurity.NONE,
+                replicaAddresses,
+                null)));
+
+    try (RawHttpClient http = new RawHttpClient(addresses.get(1))) {
+      var answer = http.sendPost("/v1/clients", "");
+      assertThat(answer.getText("outcome")).isEqualTo("unknown");
+      assertThat(answer.getText("message")).contains("serves the cluster 'test'");
+      assertThat(http.sendGet("/readyz").status()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void gatewayRefusesALargeReadItself() throws Exception {
+    startCluster(1, 1);
+
+    var read = connectClient(Transport.GRPC).getInventory().getSeat("e".repeat(1 << 20), 0);
+
+    assertThat(read.response().getReason()).isEqualTo("too_large");
+  }
+
+  @Test
+  void idleSeatStreamKeepsItsConnection() throws Exception {
+    startCluster(1, 1);
+    SunlogClient client = connectClient(Transport.STREAM);
+    createEvent(client.getInventory(), "gala");
+    Watcher watcher = startWatcher(client);
+    watcher.waitForStates("ffff");
+
+    // Five heartbeats take longer than the client's timeout for silence, 6 s.
+    await().atMost(Duration.ofSeconds(60)).until(() -> watcher.updateCount.get() > 5);
+
+    assertThat(watcher.interruptionCount).hasValue(0);
   }
 
   @Test

@@ -81,7 +81,11 @@ final class Watcher extends ChannelInitializer<Channel> {
                     .setMaxChunkSize(Integer.MAX_VALUE)),
             new ChunkHandler(
                 HttpSeatConnection.formatRequest(
-                    endpoint.host(), endpoint.port(), credentials, request.build())));
+                    endpoint.host(),
+                    endpoint.port(),
+                    credentials,
+                    /* clusterHeader= */ "",
+                    request.build())));
   }
 
   private void scheduleReconnection() {

@@ -41,6 +41,11 @@ public interface Connection {
       return 0;
     }
 
+    /** Returns the value of the cluster header, or an empty one. Any thread may call it. */
+    default String getClusterHeader() {
+      return "";
+    }
+
     /** Returns a recent time on the clock of {@link Connection#getSendDelayNanos}. */
     default long getTimeNanos() {
       return System.nanoTime();

@@ -21,11 +21,13 @@ public final class GrpcSeatConnection implements SeatConnection {
       String host,
       int port,
       @Nullable Credentials credentials,
+      String clusterHeader,
       EventLoop loop,
       StreamSeatsRequest request,
       Listener listener) {
     channel =
-        Sockets.createGrpcChannel(host, port, credentials, loop, loop, listener::onSocketBytes);
+        Sockets.createGrpcChannel(
+            host, port, credentials, () -> clusterHeader, loop, loop, listener::onSocketBytes);
     ClientCall<StreamSeatsRequest, Response> call =
         channel.newCall(SunlogGrpc.getStreamSeatsMethod(), CallOptions.DEFAULT);
     call.start(

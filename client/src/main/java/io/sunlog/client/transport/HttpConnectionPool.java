@@ -210,7 +210,12 @@ public final class HttpConnectionPool implements Connection {
     String authority = (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     HttpSocket socket =
         new HttpSocket(
-            channel, authority, credentials, this::forwardResponse, this::forwardResponseBytes);
+            channel,
+            authority,
+            credentials,
+            listener::getClusterHeader,
+            this::forwardResponse,
+            this::forwardResponseBytes);
     channel.pipeline().addLast(new HttpObjectAggregator(Sockets.MAX_RESPONSE_BYTES), socket);
     var unused =
         channel.closeFuture().addListener(future -> runOnLoop(() -> removeSocket(channel, socket)));

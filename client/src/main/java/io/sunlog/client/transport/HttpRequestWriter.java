@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
+import io.sunlog.api.ClusterHeader;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatList;
 import io.sunlog.client.security.Credentials;
@@ -52,6 +53,7 @@ final class HttpRequestWriter {
       Request request,
       String authority,
       @Nullable Credentials credentials,
+      String clusterHeader,
       ByteBufAllocator allocator) {
     HttpRoute route = HttpRoute.getRoute(request.getOperationCase());
     Operation operation = Objects.requireNonNull(findOperation(request.toByteString()));
@@ -69,9 +71,7 @@ final class HttpRequestWriter {
       appendQuery(head, fields);
     }
     head.append(" HTTP/1.1\r\nhost: ").append(authority);
-    if (credentials != null) {
-      head.append("\r\nauthorization: ").append(credentials.getAuthorization());
-    }
+    appendCallerHeaders(head, credentials, clusterHeader);
     // Unknown fields pad a probe of the uplink. A replica reads them, and then refuses the request.
     byte[] body =
         hasBody
@@ -87,6 +87,18 @@ final class HttpRequestWriter {
         .ioBuffer(headBytes.length + body.length)
         .writeBytes(headBytes)
         .writeBytes(body);
+  }
+
+  /** Appends the token and the expected cluster, each after a line break, and returns the head. */
+  static StringBuilder appendCallerHeaders(
+      StringBuilder head, @Nullable Credentials credentials, String clusterHeader) {
+    if (credentials != null) {
+      head.append("\r\nauthorization: ").append(credentials.getAuthorization());
+    }
+    if (!clusterHeader.isEmpty()) {
+      head.append("\r\n" + ClusterHeader.NAME + ": ").append(clusterHeader);
+    }
+    return head;
   }
 
   private static @Nullable Operation findOperation(ByteString request) {

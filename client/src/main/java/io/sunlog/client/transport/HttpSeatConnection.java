@@ -33,10 +33,11 @@ public final class HttpSeatConnection implements SeatConnection {
       String host,
       int port,
       @Nullable Credentials credentials,
+      String clusterHeader,
       EventLoop loop,
       StreamSeatsRequest request,
       Listener listener) {
-    String head = formatRequest(host, port, credentials, request);
+    String head = formatRequest(host, port, credentials, clusterHeader, request);
     ChannelFuture connected =
         new Bootstrap()
             .group(loop)
@@ -73,7 +74,11 @@ public final class HttpSeatConnection implements SeatConnection {
 
   /** Returns the head of the HTTP request, which accepts gzip. */
   public static String formatRequest(
-      String host, int port, @Nullable Credentials credentials, StreamSeatsRequest request) {
+      String host,
+      int port,
+      @Nullable Credentials credentials,
+      String clusterHeader,
+      StreamSeatsRequest request) {
     return "GET /v1/events/"
         + HttpRequestWriter.encodeComponent(request.getEventId())
         + "/seats/stream?resume_token="
@@ -82,7 +87,7 @@ public final class HttpSeatConnection implements SeatConnection {
         + (host.contains(":") ? "[" + host + "]" : host)
         + ":"
         + port
-        + (credentials == null ? "" : "\r\nauthorization: " + credentials.getAuthorization())
+        + HttpRequestWriter.appendCallerHeaders(new StringBuilder(), credentials, clusterHeader)
         + "\r\n\r\n";
   }
 

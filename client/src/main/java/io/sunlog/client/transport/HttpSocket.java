@@ -13,6 +13,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.security.Credentials;
 import java.io.IOException;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
   private final Channel channel;
   private final String authority;
   private final @Nullable Credentials credentials;
+  private final Supplier<String> clusterHeader;
   private final Owner owner;
   private final BiConsumer<HttpSocket, Request> partialResponseListener;
   private @Nullable Request pendingRequest;
@@ -35,9 +37,11 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
       Channel channel,
       String authority,
       @Nullable Credentials credentials,
+      Supplier<String> clusterHeader,
       Owner owner,
       BiConsumer<HttpSocket, Request> partialResponseListener) {
     this.credentials = credentials;
+    this.clusterHeader = clusterHeader;
     this.channel = channel;
     this.authority = authority;
     this.owner = owner;
@@ -53,7 +57,8 @@ final class HttpSocket extends SimpleChannelInboundHandler<FullHttpResponse> {
     pendingRequest = request;
     if (channel.isActive()) {
       ByteBuf http =
-          HttpRequestWriter.encodeRequest(request, authority, credentials, channel.alloc());
+          HttpRequestWriter.encodeRequest(
+              request, authority, credentials, clusterHeader.get(), channel.alloc());
       var unused = channel.writeAndFlush(http).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     } else {
       failExchange("the connection is closed");

@@ -17,6 +17,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.client.security.Credentials;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The socket and gRPC channel settings that all transports share. */
@@ -36,6 +37,7 @@ public final class Sockets {
       String host,
       int port,
       @Nullable Credentials credentials,
+      Supplier<String> clusterHeader,
       EventLoop ioLoop,
       Executor executor,
       Runnable payloadListener) {
@@ -54,6 +56,7 @@ public final class Sockets {
               socket.pipeline().addFirst(new PayloadObserver(payloadListener));
               return socket;
             })
+        .intercept(new ClusterInterceptor(clusterHeader))
         .executor(executor)
         .disableRetry()
         .disableServiceConfigLookUp()

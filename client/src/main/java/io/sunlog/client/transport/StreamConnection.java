@@ -37,7 +37,14 @@ public final class StreamConnection implements Connection {
     this.listener = listener;
     unsentRequests = new UnsentRequests(listener);
     channel =
-        Sockets.createGrpcChannel(host, port, credentials, loop, loop, listener::onSocketBytes);
+        Sockets.createGrpcChannel(
+            host,
+            port,
+            credentials,
+            listener::getClusterHeader,
+            loop,
+            loop,
+            listener::onSocketBytes);
     call =
         channel.newCall(
             BatchEncoder.EXECUTE_METHOD,

@@ -48,7 +48,14 @@ public final class UnaryConnection implements Connection {
     this.loop = loop;
     unsentRequests = new UnsentRequests(listener);
     channel =
-        Sockets.createGrpcChannel(host, port, credentials, ioLoop, loop, this::reportSocketBytes);
+        Sockets.createGrpcChannel(
+            host,
+            port,
+            credentials,
+            listener::getClusterHeader,
+            ioLoop,
+            loop,
+            this::reportSocketBytes);
   }
 
   /** Runs on the I/O thread. */

@@ -80,7 +80,7 @@ class HttpRequestWriterTest {
   private static String encodeRequest(Request.Builder request) {
     ByteBuf bytes =
         HttpRequestWriter.encodeRequest(
-            request.build(), "h:1", null, UnpooledByteBufAllocator.DEFAULT);
+            request.build(), "h:1", null, "", UnpooledByteBufAllocator.DEFAULT);
     try {
       return bytes.toString(UTF_8);
     } finally {

@@ -45,11 +45,14 @@ public final class GatewayService
 
   private final ClientNetwork network;
   private final StreamHub streams;
+  private final String clusterId;
   private final String gatewayId;
   private final Map<Outcome, LongAdder> outcomeCounts = new EnumMap<>(Outcome.class);
   private volatile boolean draining;
 
-  public GatewayService(String gatewayId, ClientOptions upstream, ClientNetwork network) {
+  public GatewayService(
+      String clusterId, String gatewayId, ClientOptions upstream, ClientNetwork network) {
+    this.clusterId = clusterId;
     this.gatewayId = gatewayId;
     for (Outcome outcome : EnumSet.range(Outcome.OUTCOME_OK, Outcome.OUTCOME_UNKNOWN)) {
       outcomeCounts.put(outcome, new LongAdder());
@@ -116,7 +119,9 @@ public final class GatewayService
     if (draining) {
       status.setReady(false).setNotReadyReason("draining");
     }
-    return Responses.createOk().setStatus(status.setId(gatewayId).setRole("gateway")).build();
+    return Responses.createOk()
+        .setStatus(status.setClusterId(clusterId).setId(gatewayId).setRole("gateway"))
+        .build();
   }
 
   private void recordOutcome(Outcome outcome) {
@@ -152,6 +157,11 @@ public final class GatewayService
   @Override
   public <T> CompletableFuture<T> convertPage(Response page, Function<Response, T> converter) {
     return CompletableFuture.supplyAsync(() -> converter.apply(page));
+  }
+
+  @Override
+  public String getClusterId() {
+    return clusterId;
   }
 
   @Override

@@ -27,7 +27,7 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
   /** The index of a feed page is a barrier, unlike that of an inventory read. */
   @Override
   public CompletableFuture<Response> submitBarrier() {
-    return requestPage(createRequest().setLimit(1).build());
+    return requestPage(createRequest().setLimit(1).setIndexOnly(true).build());
   }
 
   @Override
@@ -46,7 +46,7 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
   @Override
   public CompletableFuture<Optional<Response>> readPage(
       ReadLogRequest request, long committedIndex, MemoryAccount.Charge charge) {
-    return requestPage(request)
+    return requestPage(request.toBuilder().clearIndexOnly().build())
         .thenApply(
             page -> Optional.of(page).filter(_ -> charge.trySetBytes(page.getSerializedSize())));
   }

@@ -9,6 +9,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthGrpc;
+import io.sunlog.api.ClusterHeader;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ConnectionLimiter;
@@ -31,10 +32,15 @@ final class AuthenticationInterceptor implements ServerInterceptor {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Metadata.Key<String> CLUSTER =
+      Metadata.Key.of(ClusterHeader.NAME, Metadata.ASCII_STRING_MARSHALLER);
+
+  private final String clusterId;
   private final ClientSecurity security;
   private final ConnectionLimiter limiter;
 
-  AuthenticationInterceptor(ClientSecurity security, ConnectionLimiter limiter) {
+  AuthenticationInterceptor(String clusterId, ClientSecurity security, ConnectionLimiter limiter) {
+    this.clusterId = clusterId;
     this.limiter = limiter;
     this.security = security;
   }
@@ -65,7 +71,9 @@ final class AuthenticationInterceptor implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
       }
     }
-    Context context = Context.current().withValue(CALLER, caller);
+    Context context =
+        Context.current()
+            .withValue(CALLER, caller.restrictToCluster(headers.get(CLUSTER), clusterId));
     ServerCall.Listener<Q> listener = Contexts.interceptCall(context, call, headers, next);
     // The call is a GuardedCall, which any thread may close.
     Runnable revocationListener = () -> call.close(REVOKED, new Metadata());

@@ -7,7 +7,6 @@ import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.service.CoalescedTask;
 import io.sunlog.server.service.EncodedRequests;
 import io.sunlog.server.service.ResponseSink;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -158,19 +157,14 @@ final class BatchStream implements StreamObserver<EncodedRequests> {
       return;
     }
     long startNanos = System.nanoTime();
-    try {
-      for (int count = 1; remainingRequests != null && hasResponseCapacity(); count++) {
-        if (!remainingRequests.getAsBoolean()) {
-          remainingRequests = null;
-        } else if (count % REQUESTS_PER_CLOCK_READING == 0
-            && System.nanoTime() - startNanos > MAX_TURN_NANOS) {
-          sendTask.scheduleTask();
-          break;
-        }
+    for (int count = 1; remainingRequests != null && hasResponseCapacity(); count++) {
+      if (!remainingRequests.getAsBoolean()) {
+        remainingRequests = null;
+      } else if (count % REQUESTS_PER_CLOCK_READING == 0
+          && System.nanoTime() - startNanos > MAX_TURN_NANOS) {
+        sendTask.scheduleTask();
+        break;
       }
-    } catch (UncheckedIOException malformed) {
-      markClosed();
-      call.onError(ExecuteMethod.createParseFailure(malformed));
     }
     batchCharge.setBytes(remainingRequests == null ? 0 : batchBytes);
   }

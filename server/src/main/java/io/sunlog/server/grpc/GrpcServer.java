@@ -77,7 +77,9 @@ public final class GrpcServer implements AutoCloseable {
             .addTransportFilter(GrpcConnection.createFilter(service, network, security))
             // The last interceptor runs first.
             .intercept(new ConnectionCapInterceptor(network.getConnectionLimiter()))
-            .intercept(new AuthenticationInterceptor(security, network.getConnectionLimiter()))
+            .intercept(
+                new AuthenticationInterceptor(
+                    service.getClusterId(), security, network.getConnectionLimiter()))
             .intercept(new GuardedCall.Interceptor(service::recordOverload));
     addService(builder, sunlogService);
     addService(builder, health.getHealthService());

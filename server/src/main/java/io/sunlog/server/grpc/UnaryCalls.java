@@ -9,6 +9,8 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
+import io.sunlog.api.ClusterHeader;
 import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
 import io.sunlog.server.network.ClientConnection;
@@ -47,6 +49,7 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final int INITIAL_RESPONSE_CAPACITY = 256;
+  private static final AsciiString CLUSTER_HEADER = AsciiString.cached(ClusterHeader.NAME);
   private static final byte[] EMPTY_PREFIX = new byte[CallInput.PREFIX_BYTES];
 
   private final ApiService service;
@@ -92,6 +95,7 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
       sendFailure(stream, Status.UNAVAILABLE.withDescription(message));
       return null;
     }
+    caller = caller.restrictToCluster(headers.get(CLUSTER_HEADER), service.getClusterId());
     boolean hasCapacity = account.hasCallCapacity();
     // A refusal is charged too, because it waits for the client's flow control window.
     UnaryCall call = new UnaryCall(this, stream, method, headers, caller, account);

@@ -1,5 +1,6 @@
 package io.sunlog.server.grpc;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** A unary method of the {@code Sunlog} service, which runs as the matching {@link Request}. */
 record UnaryMethod(FieldDescriptor operation, Parser<? extends Message> parser) {
   static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
+
+  /** One below protobuf's limit, because a gateway forwards the message inside a request. */
+  private static final int MAX_NESTING_DEPTH = 99;
 
   private static final Map<AsciiString, UnaryMethod> METHODS_BY_PATH =
       SunlogGrpc.getServiceDescriptor().getMethods().stream()
@@ -40,7 +44,11 @@ record UnaryMethod(FieldDescriptor operation, Parser<? extends Message> parser) 
   }
 
   Request parseRequest(byte[] message) throws InvalidProtocolBufferException {
-    return Request.newBuilder().setField(operation, parser.parseFrom(message)).build();
+    CodedInputStream input = CodedInputStream.newInstance(message);
+    input.setRecursionLimit(MAX_NESTING_DEPTH);
+    Message parsed = parser.parseFrom(input);
+    input.checkLastTagWas(0);
+    return Request.newBuilder().setField(operation, parsed).build();
   }
 
   private static UnaryMethod createMethod(MethodDescriptor<?, ?> method) {

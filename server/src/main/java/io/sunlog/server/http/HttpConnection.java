@@ -14,6 +14,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.AsciiString;
+import io.sunlog.api.ClusterHeader;
 import io.sunlog.api.ProtoOutput;
 import io.sunlog.api.v1.Response;
 import io.sunlog.server.network.ClientConnection;
@@ -66,6 +68,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   /** The JSON form of a feed page is about this many times as large as its encoding. */
   private static final long JSON_EXPANSION_FACTOR = 4;
 
+  private static final AsciiString CLUSTER_HEADER = AsciiString.cached(ClusterHeader.NAME);
   private static final byte[] EMPTY_BODY = {};
   private static final byte[] CONTINUE_RESPONSE =
       "HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
@@ -466,7 +469,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
         startSeatStream(exchange);
       } else {
         handler.executeRequest(
-            Objects.requireNonNull(exchange.caller),
+            getApiCaller(exchange),
             HttpRoutes.parseRequest(exchange.getMethod(), exchange.parseUrl(), body),
             requestId);
       }
@@ -475,6 +478,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
         exchange.setRefusal(Responses.createInvalid(invalid));
       }
     }
+  }
+
+  private Caller getApiCaller(Exchange exchange) {
+    return Objects.requireNonNull(exchange.caller)
+        .restrictToCluster(exchange.head.headers().get(CLUSTER_HEADER), service.getClusterId());
   }
 
   private void startSeatStream(Exchange exchange) {
@@ -495,7 +503,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
         };
     streams.streamSeats(
         SeatStreamRoute.parseRequest(exchange.head),
-        Objects.requireNonNull(exchange.caller),
+        getApiCaller(exchange),
         new EventStream(
             connection, exchange.head, accessControl.cors().findHeaders(exchange.head), owner));
   }

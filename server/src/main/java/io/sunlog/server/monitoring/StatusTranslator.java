@@ -53,6 +53,7 @@ public final class StatusTranslator {
         .setRegion(membership.getRegion(status.self()))
         .setClusterId(clusterId)
         .setLogId(logId.toString())
+        .setRestored(!status.lostIndexes().isEmpty())
         .setEpoch(
             heartbeat == null || heartbeat.epoch().isNone() ? "" : heartbeat.epoch().toString())
         .setBootstrapPermitted(heartbeat != null && heartbeat.bootstrapPermitted())

@@ -1,9 +1,11 @@
 package io.sunlog.server.security;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.sunlog.api.ClusterHeader;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
+import io.sunlog.inventory.Limits;
 import io.sunlog.server.translation.Responses;
 import java.util.Locale;
 import java.util.Set;
@@ -21,12 +23,36 @@ public final class Caller {
   private final Set<Runnable> revocationListeners = ConcurrentHashMap.newKeySet();
   private volatile boolean revoked;
 
+  /** The refusal's message if the caller expects another cluster, or null. */
+  private final @Nullable String clusterMismatch;
+
   Caller(TokenGrant grant) {
+    this(grant, null);
+  }
+
+  private Caller(TokenGrant grant, @Nullable String clusterMismatch) {
     this.grant = grant;
+    this.clusterMismatch = clusterMismatch;
     rateLimiter =
         grant.requestsPerSecond() == TokenGrant.UNLIMITED_RATE
             ? null
             : RateLimiter.create(grant.requestsPerSecond());
+  }
+
+  /**
+   * Returns this caller, unless its {@link ClusterHeader} names another cluster than {@code
+   * clusterId}. The result may then only read the status, which shows the actual cluster.
+   */
+  public Caller restrictToCluster(@Nullable CharSequence header, String clusterId) {
+    return header == null || ClusterHeader.matchesId(header, clusterId)
+        ? this
+        : new Caller(
+            grant,
+            "%s is %s, but this server's cluster_id is %s"
+                .formatted(
+                    ClusterHeader.NAME,
+                    Limits.quoteText(header.toString()),
+                    Limits.quoteText(clusterId)));
   }
 
   /** Returns whether the token was removed, or given other permissions, since it was presented. */
@@ -64,6 +90,9 @@ public final class Caller {
 
   /** Counts a request that needs {@code role} toward the rate, and returns its refusal or null. */
   public Response.@Nullable Builder admitOperation(Role role, String operationName) {
+    if (clusterMismatch != null) {
+      return Responses.createUnknown(ClusterHeader.WRONG_CLUSTER, clusterMismatch);
+    }
     Response.Builder refusal = requireRole(role, operationName);
     if (refusal != null) {
       return refusal;
@@ -103,7 +132,7 @@ public final class Caller {
   /** Counts {@code request} toward the rate, and returns its refusal or null. */
   public Response.@Nullable Builder admitRequest(Request request) {
     Response.Builder refusal =
-        request.getDeleteEvent().getForce()
+        request.getDeleteEvent().getForce() && clusterMismatch == null
             ? requireRole(Role.ADMIN, "delete_event with force")
             : null;
     return refusal == null ? admitOperation(request.getOperationCase()) : refusal;

@@ -14,6 +14,8 @@ public interface ApiService {
 
   StreamHub getStreamHub();
 
+  String getClusterId();
+
   /** Sends a backup or a refusal to {@code receiver}, whose caller has the admin role. */
   void streamBackup(BackupRequest request, BackupService.Receiver receiver);
 

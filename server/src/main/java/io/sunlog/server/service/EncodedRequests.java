@@ -9,11 +9,15 @@ import io.sunlog.api.ClockFields;
 import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.RequestBatch;
+import io.sunlog.server.translation.Responses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RequestBatch} whose requests are parsed on demand, so that a refusal parses none. */
@@ -35,6 +39,15 @@ public final class EncodedRequests {
 
   /** The position of one request, and the fields that its refusal needs. */
   record Slice(int offset, int length, long requestId, Request.OperationCase operation) {}
+
+  /** One request is malformed, but the batch's other requests and its stream are usable. */
+  private static final class MalformedRequestException extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    MalformedRequestException(IOException cause) {
+      super("the request is not a valid protobuf message: " + cause.getMessage(), cause);
+    }
+  }
 
   private final byte[] bytes;
   private final RequestBatch header;
@@ -88,6 +101,33 @@ public final class EncodedRequests {
     return header;
   }
 
+  /**
+   * Returns a function that passes the next request to {@code starter}, and returns false if there
+   * is none. A request that cannot be parsed fails alone, as a gateway's callers share one stream.
+   */
+  BooleanSupplier iterateRequests(ResponseSink sink, Consumer<Slice> starter) {
+    Iterator<Slice> slices = getSlices().iterator();
+    return () -> {
+      if (!slices.hasNext()) {
+        return false;
+      }
+      Slice slice = slices.next();
+      try {
+        if (isTooLargeToParse(slice)) {
+          sink.addResponse(slice.requestId(), ParsedSizeLimit.createRefusal().build());
+        } else {
+          starter.accept(slice);
+        }
+      } catch (MalformedRequestException malformed) {
+        String message = String.valueOf(malformed.getMessage());
+        sink.addResponse(
+            slice.requestId(),
+            Responses.createInvalid(Responses.INVALID_ARGUMENT, message).build());
+      }
+      return true;
+    };
+  }
+
   /** Finds the slices during the iteration, since a message can have two million. */
   Iterable<Slice> getSlices() {
     return () ->
@@ -117,7 +157,7 @@ public final class EncodedRequests {
       return ParsedSizeLimit.isExceeded(
           Request.getDescriptor(), bytes, slice.offset(), slice.length());
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new MalformedRequestException(e);
     }
   }
 
@@ -126,7 +166,7 @@ public final class EncodedRequests {
     try {
       return Request.parser().parseFrom(bytes, slice.offset(), slice.length());
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new MalformedRequestException(e);
     }
   }
 
@@ -151,7 +191,7 @@ public final class EncodedRequests {
       }
       return false;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new MalformedRequestException(e);
     }
   }
 

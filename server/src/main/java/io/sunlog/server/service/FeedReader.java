@@ -100,6 +100,16 @@ final class FeedReader implements AutoCloseable {
     return response;
   }
 
+  /** Like {@link #readPage}, without entries. It needs neither the feed nor a thread. */
+  CompletableFuture<Response> readEmptyPage(ReadLogRequest request) {
+    LogPage page = LogPage.newBuilder().setNextIndex(request.getFrom()).build();
+    return submitBarrier()
+        .thenApply(
+            barrier ->
+                (barrier.getOutcome() == Outcome.OUTCOME_OK ? barrier.setLogPage(page) : barrier)
+                    .build());
+  }
+
   /** Returns a page whose index covers every write acknowledged before the call. */
   Response readPage(ReadLogRequest request, MemoryAccount.Charge charge) {
     Response page = readAfterBarrier(request, submitBarrier().join(), charge).build();

@@ -94,6 +94,11 @@ public final class FeedService implements AutoCloseable {
       MemoryAccount.Charge pageCharge,
       Consumer<Response.Builder> callback) {
     ReadLogRequest validated = FeedTranslator.validateRequest(request);
+    if (validated.getIndexOnly()) {
+      var _ =
+          reader.readEmptyPage(validated).thenApply(EncodedFields::encodePage).thenAccept(callback);
+      return;
+    }
     if (conversionThreads.getQueue().size() >= MAX_CONCURRENT_READS) {
       refuseRead(callback);
       return;

@@ -1,5 +1,6 @@
 package io.sunlog.server.service;
 
+import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -8,15 +9,18 @@ import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
-import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Authorizes the requests of one connection or call, and forwards them unchanged. */
+/** Authorizes the requests of one connection or call, and forwards them. */
 public final class RequestForwarder implements RequestExecutor {
   private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  /** Far above the size of any valid request other than a write. */
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   /** A parsed request and its upstream encoding take about this many times its size. */
   private static final long REQUEST_EXPANSION_FACTOR = 4;
@@ -28,6 +32,10 @@ public final class RequestForwarder implements RequestExecutor {
   private static final Set<String> UNKNOWN_REASONS =
       Set.of(
           Responses.TIMEOUT, Responses.OVERLOADED, Responses.NO_LEADER, Responses.SESSION_EXPIRED);
+
+  /** These refusals concern the gateway, so its caller must try another. */
+  private static final Set<String> CREDENTIAL_REASONS =
+      Set.of(Responses.UNAUTHENTICATED, "untrusted_certificate");
 
   private final BiConsumer<Request, ForwardingCallback> upstream;
   private final Runnable overloadRecorder;
@@ -49,21 +57,13 @@ public final class RequestForwarder implements RequestExecutor {
   @Override
   public BooleanSupplier startBatch(Caller caller, EncodedRequests batch) {
     OptionalLong deadlineNanos = batch.computeDeadlineNanos();
-    Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
-    return () -> {
-      if (!slices.hasNext()) {
-        return false;
-      }
-      EncodedRequests.Slice slice = slices.next();
-      if (batch.isTooLargeToParse(slice)) {
-        sink.addResponse(slice.requestId(), ParsedSizeLimit.createRefusal().build());
-      } else {
-        // The upstream connection has its own request ids.
-        Request request = batch.parseRequest(slice).toBuilder().clearRequestId().build();
-        forwardRequest(caller, request, slice.requestId(), deadlineNanos);
-      }
-      return true;
-    };
+    return batch.iterateRequests(
+        sink,
+        slice -> {
+          // The upstream connection has its own request ids.
+          Request request = batch.parseRequest(slice).toBuilder().clearRequestId().build();
+          forwardRequest(caller, request, slice.requestId(), deadlineNanos);
+        });
   }
 
   @Override
@@ -74,6 +74,9 @@ public final class RequestForwarder implements RequestExecutor {
   private void forwardRequest(
       Caller caller, Request request, long requestId, OptionalLong deadlineNanos) {
     Response.Builder refusal = caller.admitRequest(request);
+    if (refusal == null) {
+      refusal = checkSize(request);
+    }
     if (refusal != null) {
       sink.addResponse(requestId, refusal.build());
       return;
@@ -113,6 +116,17 @@ public final class RequestForwarder implements RequestExecutor {
         });
   }
 
+  /** A large request delays all callers on the upstream connection. Probes are not forwarded. */
+  private static Response.@Nullable Builder checkSize(Request request) {
+    int sizeBytes = request.getSerializedSize();
+    return sizeBytes <= MAX_READ_BYTES || WriteIdentity.isWrite(request) || request.hasGetStatus()
+        ? null
+        : Responses.createInvalid(
+            Responses.TOO_LARGE,
+            "a request other than a write must have at most %d bytes, but has %d"
+                .formatted(MAX_READ_BYTES, sizeBytes));
+  }
+
   @Override
   public void recordOverload() {
     overloadRecorder.run();
@@ -126,10 +140,10 @@ public final class RequestForwarder implements RequestExecutor {
 
   /** Replaces the failures that only the upstream client has, and removes its request id. */
   public static Response translateFailure(Response response) {
-    if (response.getReason().equals(Responses.UNAUTHENTICATED)) {
+    if (CREDENTIAL_REASONS.contains(response.getReason())) {
       return Responses.createUnknown(
               Responses.NO_LEADER,
-              "the replicas refuse this gateway's credentials: " + response.getMessage())
+              "this gateway's credentials do not match the replicas': " + response.getMessage())
           .build();
     }
     Response.Builder translated = response.toBuilder().clearRequestId();

@@ -19,7 +19,6 @@ import io.sunlog.server.translation.AnswerEncoder;
 import io.sunlog.server.translation.RequestTranslator;
 import io.sunlog.server.translation.Responses;
 import java.util.EnumSet;
-import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -111,20 +110,14 @@ public final class RequestHandler implements RequestExecutor {
     BatchClock clock = service.createClock(batch.getHeader());
     Listener batchListener =
         new Listener(batch.computeDeadlineNanos(), AnswerEncoder::encodeAnswer, null);
-    Iterator<EncodedRequests.Slice> slices = batch.getSlices().iterator();
-    return () -> {
-      if (!slices.hasNext()) {
-        return false;
-      }
-      EncodedRequests.Slice slice = slices.next();
-      if (batch.isTooLargeToParse(slice)) {
-        sendResponse(slice.requestId(), ParsedSizeLimit.createRefusal());
-      } else if (batch.acceptsStaleness(slice)
-          || admitOperation(slice.operation(), slice.requestId())) {
-        executeRequest(caller, batch.parseRequest(slice), slice.requestId(), clock, batchListener);
-      }
-      return true;
-    };
+    return batch.iterateRequests(
+        sink,
+        slice -> {
+          long requestId = slice.requestId();
+          if (batch.acceptsStaleness(slice) || admitOperation(slice.operation(), requestId)) {
+            executeRequest(caller, batch.parseRequest(slice), requestId, clock, batchListener);
+          }
+        });
   }
 
   @Override

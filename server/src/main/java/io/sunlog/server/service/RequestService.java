@@ -34,6 +34,7 @@ import java.util.function.Function;
 /** Executes API requests on a replica, for the client event loops. It never blocks. */
 public final class RequestService implements ApiService {
   private final SunlogNode node;
+  private final String clusterId;
 
   private final FeedService feed;
   private final StreamHub streams;
@@ -58,6 +59,7 @@ public final class RequestService implements ApiService {
 
     this.network = network;
     this.node = node;
+    clusterId = configuration.clusterId();
     this.feed = feed;
     streams = new StreamHub(feed.getStreamSource(), network, new ServiceFailures(node));
     feedMonitor = new FeedMonitor(node, configuration);
@@ -89,6 +91,11 @@ public final class RequestService implements ApiService {
   @Override
   public StreamHub getStreamHub() {
     return streams;
+  }
+
+  @Override
+  public String getClusterId() {
+    return clusterId;
   }
 
   @Override

@@ -28,6 +28,8 @@ final class SeatWatcher extends Follower {
   /** The time of the last barrier before the last message. */
   private long confirmedNanos;
 
+  private long sentNanos;
+
   SeatWatcher(SeatTopic topic, Context context, ResumeToken resumeToken) {
     super(topic, context);
     this.topic = topic;
@@ -52,8 +54,7 @@ final class SeatWatcher extends Follower {
     List<StreamMessage> messages =
         selectMessages(view, resumeToken == null ? index : findResumeIndex(resumeToken, view));
     if (messages.isEmpty()) {
-      if (resumeToken == null
-          && view.confirmation().timeNanos() - confirmedNanos < HEARTBEAT_INTERVAL_NANOS) {
+      if (resumeToken == null && !isHeartbeatDue(view)) {
         return 0;
       }
       messages = List.of(view.heartbeat());
@@ -63,8 +64,16 @@ final class SeatWatcher extends Follower {
       resumeToken = null;
       index = view.position().index();
       confirmedNanos = view.confirmation().timeNanos();
+      sentNanos = System.nanoTime();
     }
     return sentBytes;
+  }
+
+  /** A gateway's topic reaches its barriers late and irregularly, with its upstream's updates. */
+  private boolean isHeartbeatDue(SeatTopic.View view) {
+    long progressNanos = view.confirmation().timeNanos() - confirmedNanos;
+    return progressNanos > 0
+        && Math.max(progressNanos, System.nanoTime() - sentNanos) >= HEARTBEAT_INTERVAL_NANOS;
   }
 
   /** The view is past a barrier, so a later index is from another history. */

@@ -25,6 +25,7 @@ abstract class Topic implements StreamSource.Listener {
   private @Nullable Response failure;
   private Confirmation awaited = Confirmation.NONE;
   private Confirmation reached = Confirmation.NONE;
+  private long latestBarrierNumber;
   private long lastSourceIndex = -1;
 
   /** When the source last advanced, or was asked for its index. */
@@ -91,8 +92,8 @@ abstract class Topic implements StreamSource.Listener {
   }
 
   /**
-   * Publishes the additions and the {@code latest} barrier, and returns whether the followers have
-   * anything new. Only the hub's thread calls it.
+   * Publishes the additions and the {@code latest} barrier, and returns whether the followers may
+   * have anything to send. Only the hub's thread calls it.
    */
   final synchronized boolean publishUpdates(Confirmation latest, long nowNanos) {
     long sourceIndex = getSourceIndex();
@@ -122,7 +123,10 @@ abstract class Topic implements StreamSource.Listener {
     }
     boolean changed = sourceIndex >= 0 && publishView(reached, awaited, nowNanos);
     publishedFailure = failure;
-    return changed;
+    // A heartbeat for the reached barrier can become due while the source is silent.
+    boolean hasNewBarrier = latest.barrierNumber() != latestBarrierNumber;
+    latestBarrierNumber = latest.barrierNumber();
+    return changed || hasNewBarrier;
   }
 
   final void wakeFollowers(long rotationNanos) {

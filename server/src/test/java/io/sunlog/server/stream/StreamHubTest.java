@@ -53,6 +53,7 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
   private final List<SeatListener> seatListeners = new CopyOnWriteArrayList<>();
   private final List<LogListener> logListeners = new CopyOnWriteArrayList<>();
   private final Queue<Response> encodedResponses = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger barrierCount = new AtomicInteger();
   private final AtomicInteger overloadCount = new AtomicInteger();
   private final AtomicInteger cancellationCount = new AtomicInteger();
   private volatile Response barrier = Responses.createOk().setIndex(10).build();
@@ -137,6 +138,24 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
         .hasSize(1);
     assertThat(outputs.getLast().listChanges()).hasSize(1);
     assertThat(outputs.getLast().seats.getStates()).isEqualTo(formatStates("h".repeat(1000)));
+  }
+
+  @Test
+  void sendsAHeartbeatForABarrierThatTheSourceReachesLate() {
+    Output output = watchSeats("");
+    loadEvent();
+    waitUntil(() -> output.getIndex() == 10);
+    barrier = Responses.createOk().setIndex(11).build();
+    int earlierCount = barrierCount.get();
+    waitUntil(() -> barrierCount.get() > earlierCount);
+    barrier = Responses.createOk().setIndex(12).build();
+    waitUntil(() -> barrierCount.get() > earlierCount + 2);
+
+    // The source reaches only the barrier that was a second after the last message.
+    seatListeners.getFirst().applyChanges(List.of(), 11);
+
+    waitUntil(() -> output.getIndex() == 11 || output.failure != null);
+    assertThat(output.failure).isNull();
   }
 
   @Test
@@ -246,7 +265,9 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
 
   @Override
   public CompletableFuture<Response> submitBarrier() {
-    return CompletableFuture.completedFuture(barrier);
+    Response response = barrier;
+    barrierCount.incrementAndGet();
+    return CompletableFuture.completedFuture(response);
   }
 
   @Override

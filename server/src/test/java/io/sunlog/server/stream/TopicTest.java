@@ -39,6 +39,17 @@ class TopicTest {
     assertThat(indexRequestCount).isOne();
   }
 
+  @Test
+  void wakesItsFollowersAtEachBarrierWhileTheSourceIsSilent() {
+    topic.replaceStates(new ResumeToken(5, "a"), new byte[] {'f'}, 5, List.of());
+    publishBarrier(1, 5, 0);
+    publishBarrier(2, 6, 1000);
+    var third = new Topic.Confirmation(3, 7, 2_000_000_000);
+
+    assertThat(topic.publishUpdates(third, third.timeNanos())).isTrue();
+    assertThat(topic.publishUpdates(third, third.timeNanos())).isFalse();
+  }
+
   private void publishBarrier(long number, long index, long nowMillis) {
     long nowNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis);
     topic.publishUpdates(new Topic.Confirmation(number, index, nowNanos), nowNanos);

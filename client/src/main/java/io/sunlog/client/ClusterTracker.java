@@ -1,0 +1,99 @@
+package io.sunlog.client;
+
+import io.sunlog.api.ClusterHeader;
+import io.sunlog.api.v1.ReplicaStatus;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which cluster a client uses, since another one can take over an endpoint's address. Owned
+ * by the event loop. See journal/cluster-identity-in-clients.md.
+ */
+final class ClusterTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTracker.class);
+
+  private final int endpointCount;
+  private final boolean configured;
+  private final Map<Endpoint, String> reportedIds = new HashMap<>();
+
+  /** The endpoints that have ever reported {@link #clusterId}. */
+  private final Set<Endpoint> members = new HashSet<>();
+
+  private String clusterId = "";
+  private volatile String headerValue = "";
+
+  /** Without {@code configuredId}, the first status decides. */
+  ClusterTracker(int endpointCount, @Nullable String configuredId) {
+    this.endpointCount = endpointCount;
+    configured = configuredId != null;
+    if (configuredId != null) {
+      adoptId(configuredId);
+    }
+  }
+
+  /** Returns the value of the {@link ClusterHeader}, or an empty one. Any thread may call it. */
+  String getHeaderValue() {
+    return headerValue;
+  }
+
+  /** Returns whether {@code status} makes the open connections to all endpoints unusable. */
+  boolean recordStatus(Endpoint endpoint, ReplicaStatus status) {
+    String id = status.getClusterId();
+    if (id.isEmpty()) {
+      return false;
+    }
+    boolean wasAmbiguous = isAmbiguous();
+    reportedIds.put(endpoint, id);
+    if (clusterId.isEmpty()) {
+      adoptId(id);
+    }
+    if (id.equals(clusterId)) {
+      members.add(endpoint);
+      return false;
+    }
+    // A restore changes the id, and the first status may have come from another cluster.
+    if (!configured
+        && isMajority(Collections.frequency(reportedIds.values(), id))
+        && (status.getRestored() || !isMajority(members.size()))) {
+      LOGGER.warn("Leaving the cluster '{}' for '{}', which most endpoints serve", clusterId, id);
+      adoptId(id);
+      return true;
+    }
+    return isAmbiguous() && !wasAmbiguous;
+  }
+
+  /** Returns why the client must not use {@code endpoint}, or null. */
+  @Nullable String findMismatch(Endpoint endpoint) {
+    if (isAmbiguous()) {
+      return "the endpoints serve different clusters, and no cluster id is set: " + reportedIds;
+    }
+    String id = reportedIds.getOrDefault(endpoint, clusterId);
+    return id.equals(clusterId)
+        ? null
+        : "it serves the cluster '%s', expected '%s'".formatted(id, clusterId);
+  }
+
+  /** Returns whether as many endpoints have served only other clusters as have served this one. */
+  private boolean isAmbiguous() {
+    return !configured && !members.isEmpty() && reportedIds.size() >= 2 * members.size();
+  }
+
+  private boolean isMajority(int count) {
+    return 2 * count > endpointCount;
+  }
+
+  private void adoptId(String id) {
+    clusterId = id;
+    headerValue = ClusterHeader.encodeValue(id);
+    members.clear();
+    reportedIds.keySet().stream()
+        .filter(endpoint -> id.equals(reportedIds.get(endpoint)))
+        .forEach(members::add);
+  }
+}

@@ -1,0 +1,82 @@
+package io.sunlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.ReplicaStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Another cluster takes over the addresses of a client's endpoints. */
+class OtherClusterTest {
+  private static final List<Endpoint> ENDPOINTS =
+      List.of(new Endpoint("a", 1), new Endpoint("b", 1), new Endpoint("c", 1));
+
+  private SimulatedClient client = new SimulatedClient();
+
+  @Test
+  void endpointOfAnotherClusterGetsNoRequest() {
+    replaceCluster(/* restored= */ true, client.leader);
+
+    assertThat(countAnswers()).isEqualTo(100);
+    assertThat(client.leader.attemptCount).isZero();
+  }
+
+  @Test
+  void clientDoesNotFollowAllEndpointsToAnUnrelatedCluster() {
+    replaceCluster(/* restored= */ false, client.leader, client.neighbor, client.far);
+
+    assertThat(countAnswers()).isZero();
+    assertThat(client.countAttempts()).isZero();
+  }
+
+  @Test
+  void clientFollowsARestoreOfMostEndpoints() {
+    replaceCluster(/* restored= */ true, client.neighbor, client.far);
+
+    assertThat(countAnswers()).isEqualTo(100);
+    assertThat(client.leader.attemptCount).isZero();
+  }
+
+  @Test
+  void configuredIdNeverChanges() {
+    client = new SimulatedClient(options -> options.setClusterId("sales"));
+    replaceCluster(/* restored= */ true, client.leader, client.neighbor);
+
+    assertThat(countAnswers()).isEqualTo(100);
+    assertThat(client.far.attemptCount).isEqualTo(100);
+  }
+
+  @Test
+  void firstStatusOfAnotherClusterStopsTheClientUntilAMajorityDecides() {
+    ClusterTracker tracker = new ClusterTracker(ENDPOINTS.size(), null);
+    assertThat(tracker.recordStatus(ENDPOINTS.get(0), createStatus("trial"))).isFalse();
+
+    assertThat(tracker.recordStatus(ENDPOINTS.get(1), createStatus("sales"))).isTrue();
+    assertThat(ENDPOINTS).allMatch(endpoint -> tracker.findMismatch(endpoint) != null);
+
+    assertThat(tracker.recordStatus(ENDPOINTS.get(2), createStatus("sales"))).isTrue();
+    assertThat(tracker.getHeaderValue()).isEqualTo("sales");
+    assertThat(ENDPOINTS)
+        .filteredOn(endpoint -> tracker.findMismatch(endpoint) != null)
+        .containsExactly(ENDPOINTS.get(0));
+  }
+
+  private static ReplicaStatus createStatus(String clusterId) {
+    return ReplicaStatus.newBuilder().setClusterId(clusterId).build();
+  }
+
+  private void replaceCluster(boolean restored, SimulatedReplica... replicas) {
+    for (SimulatedReplica replica : replicas) {
+      replica.clusterId = "other";
+      replica.restored = restored;
+    }
+    client.runLoad(3000, 0);
+    client.resetCounts();
+  }
+
+  private int countAnswers() {
+    client.runLoad(100, 1);
+    client.runLoad(200, 0);
+    return client.completions.size();
+  }
+}
