@@ -1,5 +1,6 @@
 package io.sunlog.core.recovery;
 
+import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
@@ -21,14 +22,34 @@ public final class OwnEntries implements LogListener {
   private long offeredIndex;
   private boolean endsWithHandoff;
 
-  OwnEntries(ReplicaContext context, LogView log) {
+  /** The log's last leadership is this replica's, of any start, and began at or before this. */
+  private long lastTakeoverIndex = NO_INDEX;
+
+  /** {@code hasOwnTail} is whether an earlier start wrote the log's last entry as a leader. */
+  OwnEntries(ReplicaContext context, LogView log, boolean hasOwnTail) {
     this.context = context;
     this.log = log;
+    if (hasOwnTail && !hasUncommittedTakeover(log)) {
+      lastTakeoverIndex = log.getCommitIndex();
+    }
+  }
+
+  private static boolean hasUncommittedTakeover(LogView log) {
+    return log.getEntries(log.getCommitIndex() + 1, log.getLastIndex(), Long.MAX_VALUE).stream()
+        .filter(entry -> !entry.hasCommands())
+        .map(LogEntry::decodePayload)
+        .anyMatch(entry -> entry instanceof Payload.NoOp || entry instanceof Payload.RejoinAll);
+  }
+
+  /** Returns whether the log ends in a leadership of this replica that has committed an entry. */
+  public boolean endsInEstablishedLeadership() {
+    return lastTakeoverIndex <= log.getCommitIndex();
   }
 
   /** Call this after this replica has appended its first entry at {@code takeoverIndex}. */
   public void recordTakeover(long takeoverIndex) {
     firstIndex = endsWithHandoff ? takeoverIndex : Math.min(firstIndex, takeoverIndex);
+    lastTakeoverIndex = takeoverIndex;
     endsWithHandoff = false;
   }
 
@@ -65,9 +86,10 @@ public final class OwnEntries implements LogListener {
       return false;
     }
     // A successor knows that this leadership's first entry is committed, so this is a predecessor.
-    if (heartbeat.leader() == sender
-        && heartbeat.term() == lastPosition.term()
-        && heartbeat.commitIndex() < firstIndex) {
+    boolean senderWroteTail =
+        (heartbeat.leader() == sender && heartbeat.term() == lastPosition.term())
+            || heartbeat.election().suspect() == sender;
+    if (senderWroteTail && heartbeat.commitIndex() < firstIndex) {
       return false;
     }
     // A flagged peer can have lost the later term in which it learned its commit index.
@@ -80,8 +102,8 @@ public final class OwnEntries implements LogListener {
   @Override
   public void onProtocolEntryAppended(LogPosition position, Payload payload) {
     switch (payload) {
-      case Payload.NoOp(int leader) when leader != context.getSelf() -> firstIndex = NO_INDEX;
-      case Payload.RejoinAll _ -> firstIndex = NO_INDEX;
+      case Payload.NoOp(int leader) when leader != context.getSelf() -> forgetOwnEntries();
+      case Payload.RejoinAll _ -> forgetOwnEntries();
       case Payload.Handoff _ -> endsWithHandoff = true;
       default -> {}
     }
@@ -89,13 +111,18 @@ public final class OwnEntries implements LogListener {
 
   @Override
   public void onTruncated(long fromIndex) {
-    firstIndex = NO_INDEX;
+    forgetOwnEntries();
     offeredIndex = 0;
   }
 
   @Override
   public void onReset(LogPosition base) {
-    firstIndex = NO_INDEX;
+    forgetOwnEntries();
     offeredIndex = 0;
+  }
+
+  private void forgetOwnEntries() {
+    firstIndex = NO_INDEX;
+    lastTakeoverIndex = NO_INDEX;
   }
 }

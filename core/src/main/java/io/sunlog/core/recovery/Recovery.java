@@ -84,7 +84,7 @@ public final class Recovery implements LogListener {
     withholdingTimeout = new VoteLeaseTimeout(context, local, terms);
     bootstrap = new Bootstrap(context, local, metadata, recovered.bootstrapPermitted());
     epochGuard = new EpochGuard(context, local, metadata, terms, forgetPeer, recovered);
-    ownEntries = new OwnEntries(context, local.log());
+    ownEntries = new OwnEntries(context, local.log(), metadata.hasOwnTail());
     witnesses = new CommitWitnesses(context, local, metadata);
     sinceCommitReachable = context.startStopwatch();
     sinceWitnessSample = context.startStopwatch();
@@ -288,13 +288,18 @@ public final class Recovery implements LogListener {
   /** Handoffs, grants and acknowledgements name the boot id, so only a new start is safe. */
   public void stopAsReverted(String evidence) {
     String reason = evidence + ": the machine was reverted with its memory";
+    flagDiskAndDiscardOwnTail(reason);
+    stopWhenDurable(reason + "; restart the replica, and it will rejoin");
+  }
+
+  /** Only a start that has neither led nor followed may continue after this. */
+  void flagDiskAndDiscardOwnTail(String reason) {
     flagDisk(reason);
     if (metadata.hasOwnTail()) {
       // Peers may have other entries at these positions. A new term keeps the mark from decreasing.
       terms.observeTerm(local.log().getLastPosition().term() + 1);
       discardUncommittedEntries.run();
     }
-    stopWhenDurable(reason + "; restart the replica, and it will rejoin");
   }
 
   /** Returns whether the replica only waits for its disk before it stops. */

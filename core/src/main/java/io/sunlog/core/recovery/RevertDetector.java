@@ -209,6 +209,9 @@ public final class RevertDetector implements LogListener {
   public void handleCheck(int sender, long senderBootId, Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();
     PeerStart start = peers[sender].startsByBootId.get(senderBootId);
+    if (start != null && recovery.getEpochGuard().admitsMessage(sender, check)) {
+      discardIncomparableTail(sender, evidence);
+    }
     boolean contradicted =
         recovery.getEpochGuard().admitsMessage(sender, check)
             && evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
@@ -226,6 +229,20 @@ public final class RevertDetector implements LogListener {
       start.requiredChecks.values().removeIf(number -> number <= check.number());
       start.needsLogComparison = false;
       continuity.confirmCheckedPeers(this::hasPassedChecks);
+    }
+  }
+
+  /**
+   * An unknown digest may hide a fork, but that of an earlier start. One that has neither led nor
+   * followed has acknowledged nothing, so it can rejoin without a new boot id.
+   */
+  private void discardIncomparableTail(int sender, PeerEvidence evidence) {
+    if (local.terms().getLeaderMessageCount() == 0
+        && evidence.entries().stream()
+            .anyMatch(entry -> entry.digest() == UNKNOWN_DIGEST && contradictsOwnEntries(entry))) {
+      recovery.flagDiskAndDiscardOwnTail(
+          "the snapshot of %s is of an earlier release, and cannot confirm this log's last entries"
+              .formatted(context.getReplicaId(sender)));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
@@ -10,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.PeerEvidence;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
@@ -54,6 +57,39 @@ class MissingDigestTest extends Scenario {
     assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
     assertThat(getEvents(DISK_FLAGGED)).isEmpty();
     healAndCheckHistory();
+  }
+
+  /** Such a snapshot's digest is 0, which cannot confirm the leader's last entry. */
+  @Test
+  void intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease() {
+    killLeaderAfterSnapshot(() -> getReplica(SEOUL).hangDiskQueue(DiskRequest.Queue.LOG));
+    getReplica(SEOUL).repairDiskSpeed();
+    network.rewriteMessagesFrom(ReplicaSets.of(SEOUL), MissingDigestTest::eraseDigests);
+    // Changes no file. The monitor then allows the flag, which a fork would need.
+    getReplica(TOKYO_1).corruptDisk(_ -> {});
+
+    applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(TOKYO_1);
+    healAndCheckHistory();
+    assertThat(getReporters(REJOINED)).containsExactly(TOKYO_1);
+    assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
+  }
+
+  private static Message eraseDigests(Message message) {
+    return message instanceof Message.ContinuityCheck(long number, boolean reply, PeerEvidence seen)
+        ? new Message.ContinuityCheck(
+            number,
+            reply,
+            new PeerEvidence(
+                seen.bootId(),
+                seen.mark(),
+                seen.answeredSentNanos(),
+                seen.entries().stream()
+                    .map(entry -> new PeerEvidence.EntryDigest(entry.position(), 0))
+                    .toList()))
+        : message;
   }
 
   private void killLeaderAfterSnapshot() {

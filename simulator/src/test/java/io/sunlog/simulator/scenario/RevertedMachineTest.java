@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
@@ -352,6 +353,46 @@ class RevertedMachineTest extends GrantScenario {
     // The monitor keeps the first entry of each position, so the term must not reach the fork's.
     getReplica(LONDON_1).restartProcess();
     assertStopsAndRejoins(leader);
+  }
+
+  /** The successor has restarted, so it has no evidence against the reverted start. */
+  @ParameterizedTest(name = "the reverted leader restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void forkOfALeaderThatHasSteppedDownDoesNotStopItsSuccessor(boolean restarts) {
+    startCluster();
+    SimulatedReplica snapshot = awaitIdleDisk(TOKYO_1);
+    startCluster();
+    SimulatedReplica reverted = awaitIdleDisk(TOKYO_1);
+    sellSeat(TOKYO_1, SEAT);
+    moveLeader(LONDON_1);
+    network.isolateReplicas(TOKYO_1);
+    getReplica(LONDON_2).restartProcess();
+    cluster.runFor(ofSeconds(2));
+    awaitMove(LONDON_2, LONDON_2);
+    cluster.runFor(ofSeconds(1));
+    cluster.acceptForkAfterRevert();
+    awaitIdleDisk(TOKYO_1).revertMachine(snapshot, true);
+    reverted.expectFailure();
+    List<Call> orders = Stream.generate(() -> submitOrder(TOKYO_1, SEAT)).limit(60).toList();
+    cluster.awaitEvent(LEADER_STEPPED_DOWN);
+    if (restarts) {
+      reverted.restartProcess();
+    }
+    assertThat(cluster.getStatus(LONDON_2).term()).isEqualTo(reverted.getStatus().term());
+    assertThat(cluster.getStatus(LONDON_2).lastIndex())
+        .isLessThan(reverted.getStatus().lastIndex());
+
+    network.healLink(TOKYO_1, LONDON_2);
+    network.cutOneWay(LONDON_2, TOKYO_1);
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(cluster.findLeader()).isEqualTo(LONDON_2);
+    network.healAllLinks();
+    cluster.runFor(ofSeconds(3));
+    assertThat(orders).noneMatch(Call::isOk);
+    // The monitor keeps the first entry of each position, so the term must not reach the fork's.
+    getReplica(LONDON_2).restartProcess();
+    assertStopsAndRejoins(reverted);
   }
 
   @Test

@@ -71,12 +71,21 @@ public final class FastElection {
 
   public ElectionState getState() {
     return new ElectionState(
-        terms.getSuspect(), terms.isFastTerm(), local.detector().getAllowanceMillis());
+        findReportedSuspect(), terms.isFastTerm(), local.detector().getAllowanceMillis());
+  }
+
+  /** A successor would otherwise take a former leader's forked entries for its own lost ones. */
+  private int findReportedSuspect() {
+    return terms.getSuspect() == Membership.NO_REPLICA
+            && terms.getLeader() == Membership.NO_REPLICA
+            && recovery.getOwnEntries().endsInEstablishedLeadership()
+        ? context.getSelf()
+        : terms.getSuspect();
   }
 
   /** Returns whether the peers need a heartbeat at once, because {@code last} is outdated. */
   public boolean hasChangedSince(Message.Heartbeat last) {
-    return last.election().suspect() != terms.getSuspect()
+    return last.election().suspect() != findReportedSuspect()
         || (terms.isFastTerm() && last.term() != terms.getTerm());
   }
 

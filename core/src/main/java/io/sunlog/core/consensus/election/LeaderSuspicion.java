@@ -75,6 +75,7 @@ public final class LeaderSuspicion {
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
       if (heartbeat != null
+          && peer != suspect
           && heartbeat.term() == terms.getTerm()
           && heartbeat.election().suspect() == suspect
           // An older heartbeat no longer shows that its sender suspects the leader.
