@@ -149,11 +149,15 @@ record Reporter(
   /** An electable peer reaches an election quorum, even if this replica does not. */
   private int countToleratedFailures() {
     PeerView peers = local.peers();
-    int count =
-        (recovery.isVoter() && !local.disk().isStalled() ? 1 : 0)
-            + peers.countPeers(peers::isHealthy)
-            - context.getMembership().getElectionQuorum();
-    return count < 0 && peers.hasConnectedPeer(Message.Heartbeat::electable) ? 0 : count;
+    int neededPeerCount =
+        context.getMembership().getElectionQuorum()
+            - (recovery.isVoter() && !local.disk().isStalled() ? 1 : 0);
+    int count = peers.countPeers(peers::isHealthy) - neededPeerCount;
+    return count < 0
+            && peers.hasConnectedPeer(
+                peer -> peer.electable() && peers.countHealthyPeersOf(peer) >= neededPeerCount)
+        ? 0
+        : count;
   }
 
   private boolean isOfferingService() {

@@ -7,6 +7,7 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Candidacy;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
@@ -119,8 +120,13 @@ public final class Candidate {
         && 1 + peers.countPeers(this::canVote) >= context.getMembership().getElectionQuorum();
   }
 
+  /** An election may wait for a stalled disk, but no leader should leave on that prospect. */
   private boolean canVote(int peer) {
-    return detector.isResponsive(peer) && peers.hasReportedHealthy(peer);
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    return heartbeat != null
+        && detector.isResponsive(peer)
+        && heartbeat.voterState() == VoterState.VOTER
+        && !(heartbeat.diskStalled() && terms.hasRecentLeaderMessage());
   }
 
   /**
@@ -306,9 +312,8 @@ public final class Candidate {
    * The votes are requested only once the candidate's own is durable, so their timeout starts then.
    */
   private boolean isAwaitingVotes() {
-    return vote != null
-        && (!ReplicaSets.contains(vote.grants, context.getSelf())
-            || !vote.sinceStart.hasElapsed(Timeouts.MAX_LEASE_NANOS));
+    return voter.isVoteInFlight()
+        || (vote != null && !vote.sinceStart.hasElapsed(Timeouts.MAX_LEASE_NANOS));
   }
 
   /**

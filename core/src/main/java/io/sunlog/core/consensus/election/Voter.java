@@ -14,6 +14,7 @@ import io.sunlog.core.state.durable.DiskView;
 import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.state.durable.MetadataView;
 import io.sunlog.core.state.durable.TermState;
+import io.sunlog.core.state.peer.PeerView;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether to grant a vote or a pre-vote. */
@@ -27,18 +28,23 @@ public final class Voter {
   private final ReplicaContext context;
   private final TermState terms;
   private final FailureDetectorView detector;
+  private final PeerView peers;
   private final LogView log;
   private final MetadataView metadata;
   private final DiskView disk;
   private final Recovery recovery;
   private final RecoveryTakeover takeover;
   private final ReplicaContext.Stopwatch sinceElectionStart;
+  private final ReplicaContext.Stopwatch sinceDurableVote;
   private long observedTerm;
   private long votedTerm;
   private int votedFor = Membership.NO_REPLICA;
 
   /** The earlier terms in a row without a leader's message. */
   private int failedElectionCount;
+
+  /** The term of the last ordinary vote until that is durable, and otherwise a negative number. */
+  private long unsyncedVoteTerm = -1;
 
   /** The last vote request that arrived while this replica withheld its vote. */
   private @Nullable DeferredRequest deferred;
@@ -52,12 +58,14 @@ public final class Voter {
     this.context = context;
     this.terms = terms;
     this.detector = local.detector();
+    this.peers = local.peers();
     this.log = local.log();
     this.metadata = local.metadata();
     this.disk = local.disk();
     this.recovery = recovery;
     this.takeover = takeover;
     sinceElectionStart = context.createStopwatch();
+    sinceDurableVote = context.createStopwatch();
     // An earlier start may have voted in this term.
     votedTerm = terms.getTerm();
     observedTerm = votedTerm;
@@ -84,12 +92,21 @@ public final class Voter {
           }
         };
     if (request.preVote()) {
-      if (request.term() > terms.getTerm()) {
+      if (request.term() > terms.getTerm() && !isVoteInFlight()) {
         sendReply.run();
       }
-    } else if (castVote(candidate, request)) {
+    } else if (request.term() != unsyncedVoteTerm && castVote(candidate, request)) {
       disk.runWhenDurable(sendReply);
     }
+  }
+
+  /**
+   * Returns whether this replica's last vote may not have had its effect yet. A new term would
+   * discard that vote, and its own would take as long, so an election that needs a slow disk waits
+   * for it here, however slow it is.
+   */
+  boolean isVoteInFlight() {
+    return unsyncedVoteTerm >= 0 || !sinceDurableVote.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
   /** Answers a request when the withholding ends, which may be later than at its candidate. */
@@ -112,6 +129,7 @@ public final class Voter {
    */
   boolean castFastVote(FastBallot ballot) {
     if (votedTerm >= ballot.term()
+        || disk.isStalled()
         || !acceptsLog(ballot.lastPosition())
         || !mayVoteAsVoter(ballot.term(), ballot.lastPosition())) {
       return false;
@@ -141,7 +159,16 @@ public final class Voter {
     if (request.recovery()) {
       recovery.observeRecoveryVote(request.lastPosition());
     }
+    unsyncedVoteTerm = request.term();
+    disk.runWhenDurable(() -> recordDurableVote(request.term()));
     return true;
+  }
+
+  private void recordDurableVote(long term) {
+    if (term == unsyncedVoteTerm) {
+      unsyncedVoteTerm = -1;
+      sinceDurableVote.restart();
+    }
   }
 
   /**
@@ -150,6 +177,10 @@ public final class Voter {
    * ballot delays no other election.
    */
   void observeElectionStart() {
+    if (failedElectionCount > 0 && peers.hasConnectedPeer(this::leadsCurrentTerm)) {
+      // The election has succeeded, even if none of its winner's appends arrives.
+      failedElectionCount = 0;
+    }
     if (observedTerm != terms.getTerm() && !terms.isFastTerm()) {
       observedTerm = terms.getTerm();
       failedElectionCount =
@@ -158,6 +189,10 @@ public final class Voter {
               : 0;
       sinceElectionStart.restart();
     }
+  }
+
+  private boolean leadsCurrentTerm(Message.Heartbeat heartbeat) {
+    return heartbeat.leaderLogTimeMillis() != 0 && heartbeat.term() == terms.getTerm();
   }
 
   /**
@@ -179,7 +214,7 @@ public final class Voter {
   }
 
   private boolean acceptsLog(LogPosition lastPosition) {
-    return !disk.isStalled() && !log.getLastPosition().isAfter(lastPosition);
+    return !log.getLastPosition().isAfter(lastPosition);
   }
 
   private boolean mayVoteAsVoter(long term, LogPosition lastPosition) {

@@ -92,7 +92,8 @@ final class LeaderHealth {
     } else if (lacksOnlyWitnesses()) {
       return Impairment.ofOwnFault("slow leader", "too few peers reply to the leader", false);
     } else if (local.disk().isStalled() || isLimitedByOwnDisk()) {
-      boolean resigns = sinceDiskProgress.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS);
+      boolean resigns =
+          sinceDiskProgress.hasElapsed(Timeouts.DISK_STALL_TIMEOUT_NANOS) && isElectionPossible();
       return Impairment.ofOwnFault(
           "slow disk", resigns ? "its disk has stalled" : "the leader's disk is too slow", resigns);
     } else if (isReplayingLog()) {
@@ -140,7 +141,10 @@ final class LeaderHealth {
     }
     // Followers that are catching up are progress too.
     long quorumIndex = replicator.getIndexHeldByResponsiveQuorum();
-    if (committing || quorumIndex != observedQuorumIndex || links.isAwaitingTransfer()) {
+    if (committing
+        || quorumIndex != observedQuorumIndex
+        || links.isAwaitingTransfer()
+        || !isElectionPossible()) {
       observedQuorumIndex = quorumIndex;
       observedCommitIndex = log.getCommitIndex();
       sinceCommitProgress.restart();
@@ -166,6 +170,16 @@ final class LeaderHealth {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
     return null;
+  }
+
+  /**
+   * Returns whether this replica or a connected peer may reach an election quorum with working
+   * disks. Otherwise a resignation would end the writes that resume when the disks do.
+   */
+  private boolean isElectionPossible() {
+    PeerView peers = local.peers();
+    return (!local.disk().isStalled() && peers.hasHealthyElectionQuorum())
+        || peers.hasConnectedPeer(peers::reachesQuorumWithoutThisReplica);
   }
 
   /** Returns whether a replication quorum replies in time, but too few other replicas do. */

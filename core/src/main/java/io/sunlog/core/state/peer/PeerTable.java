@@ -272,13 +272,9 @@ public final class PeerTable implements PeerView {
 
   @Override
   public boolean isHealthy(int peer) {
-    return isConnected(peer) && hasReportedHealthy(peer);
-  }
-
-  @Override
-  public boolean hasReportedHealthy(int peer) {
     Message.Heartbeat heartbeat = peers[peer].heartbeat;
     return heartbeat != null
+        && isConnected(peer)
         && heartbeat.voterState() == VoterState.VOTER
         && !heartbeat.diskStalled();
   }
@@ -293,17 +289,21 @@ public final class PeerTable implements PeerView {
 
   @Override
   public boolean canElectWithoutThisReplica() {
-    return hasConnectedPeer(this::reachesQuorumWithoutThisReplica);
+    return hasConnectedPeer(
+        heartbeat -> heartbeat.electable() && reachesQuorumWithoutThisReplica(heartbeat));
   }
 
-  /** A replica that only the sender of {@code heartbeat} reaches is assumed to be healthy. */
-  private boolean reachesQuorumWithoutThisReplica(Message.Heartbeat heartbeat) {
-    return heartbeat.electable()
-        && countPeers(
-                peer ->
-                    heartbeat.roundTripMicros()[peer] != Observation.UNREACHABLE
-                        && (isHealthy(peer) || !hasRecentReply(peer)))
-            >= context.getMembership().getElectionQuorum();
+  @Override
+  public boolean reachesQuorumWithoutThisReplica(Message.Heartbeat heartbeat) {
+    return countHealthyPeersOf(heartbeat) >= context.getMembership().getElectionQuorum();
+  }
+
+  @Override
+  public int countHealthyPeersOf(Message.Heartbeat heartbeat) {
+    return countPeers(
+        peer ->
+            heartbeat.roundTripMicros()[peer] != Observation.UNREACHABLE
+                && (isHealthy(peer) || !hasRecentReply(peer)));
   }
 
   @Override

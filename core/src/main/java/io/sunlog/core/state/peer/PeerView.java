@@ -76,9 +76,6 @@ public sealed interface PeerView permits PeerTable {
   /** Returns whether {@code peer} is a connected voter that can make writes durable. */
   boolean isHealthy(int peer);
 
-  /** As {@link #isHealthy}, by the last heartbeat of {@code peer}, whatever its age. */
-  boolean hasReportedHealthy(int peer);
-
   /**
    * Returns the last interval between two replies of one start of {@code peer} that exceeded the
    * contact timeout, or 0 once a repetition of it should have ended.
@@ -87,6 +84,15 @@ public sealed interface PeerView permits PeerTable {
 
   /** Returns whether a peer reports an election quorum of replicas other than this one. */
   boolean canElectWithoutThisReplica();
+
+  /** Returns whether {@link #countHealthyPeersOf} is an election quorum. */
+  boolean reachesQuorumWithoutThisReplica(Message.Heartbeat heartbeat);
+
+  /**
+   * Counts the healthy replicas, other than this one, among the sender of {@code heartbeat} and
+   * those that it reaches. A replica that only the sender reaches is assumed to be healthy.
+   */
+  int countHealthyPeersOf(Message.Heartbeat heartbeat);
 
   int countPeers(IntPredicate condition);
 
