@@ -57,8 +57,8 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--profile",
       paramLabel = "NAME",
       description =
-          "The mix of faults: standard (default), rollbacks, presales, stale-reads, streams,"
-              + " scheduled-sales or transactions.")
+          "The mix of faults: standard (default), rollbacks, outages, presales, stale-reads,"
+              + " streams, scheduled-sales or transactions.")
   private String profileName = "standard";
 
   @Option(
@@ -102,6 +102,7 @@ final class SimulateCommand implements Callable<Integer> {
     return switch (profileName) {
       case "standard" -> FaultProfile.STANDARD;
       case "rollbacks" -> FaultProfile.ROLLBACKS;
+      case "outages" -> FaultProfile.OUTAGES;
       case "stale-reads" -> FaultProfile.STALE_READS;
       case "transactions" -> FaultProfile.TRANSACTIONS;
       case "presales" -> FaultProfile.PRESALES;
@@ -110,7 +111,7 @@ final class SimulateCommand implements Callable<Integer> {
       default ->
           throw new ParameterException(
               spec.commandLine(),
-              "--profile must be standard, rollbacks, presales, stale-reads, streams,"
+              "--profile must be standard, rollbacks, outages, presales, stale-reads, streams,"
                   + " scheduled-sales or transactions, but is "
                   + profileName);
     };

@@ -62,7 +62,7 @@ class LeaderPolicyTest {
         .isPositive()
         .isEqualTo(status.getPeers(1).getVersions().getInventory());
     assertThat(executeCommand("status").output())
-        .contains("paused, a-1,a-3 excluded from leading", "Cluster version:    protocol 4")
+        .contains("paused, a-1,a-3 excluded from leading", "Cluster version:    protocol 5")
         .containsPattern("Software: .* on all replicas")
         .containsPattern("Announced sale: +a at .*Z; no effect while the controller is paused");
     assertThat(executeCommand("controller exclude --none").error()).isEmpty();

@@ -13,7 +13,9 @@ import io.sunlog.core.state.peer.PeerView;
 /**
  * Keeps a leader that has stepped down before its first commit from campaigning while a restarted
  * voter fetches its long tail. On a slow uplink, each new leadership would interrupt that one
- * transfer with a copy for every follower, and then fail in the same way.
+ * transfer with a copy for every follower, and then fail in the same way. Until a leader commits,
+ * it also lets the others campaign first if they are a quorum, since its own entries make it the
+ * best candidate.
  */
 final class HolderBackoff {
   private static final long MIN_TAIL_BYTES = 256 << 10;
@@ -24,6 +26,8 @@ final class HolderBackoff {
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicaContext.Stopwatch sinceProgress;
+  private final ReplicaContext.Stopwatch sinceLeader;
+  private long lastLedTerm;
   private boolean ledWithoutCommit;
   private int blockedVoter = Membership.NO_REPLICA;
   private LogPosition voterPosition = LogPosition.ORIGIN;
@@ -32,9 +36,19 @@ final class HolderBackoff {
     this.context = context;
     this.local = local;
     sinceProgress = context.createStopwatch();
+    sinceLeader = context.createStopwatch();
   }
 
   boolean isActive() {
+    PeerView peers = local.peers();
+    return isAwaitingVoter()
+        || (lastLedTerm > local.metadata().getWitnessedCommit().term()
+            && local.terms().getLeader() == Membership.NO_REPLICA
+            && !sinceLeader.hasElapsed(PROGRESS_TIMEOUT_NANOS)
+            && peers.hasConnectedPeer(peers::reachesQuorumWithoutThisReplica));
+  }
+
+  private boolean isAwaitingVoter() {
     return blockedVoter != Membership.NO_REPLICA
         && !sinceProgress.hasElapsed(PROGRESS_TIMEOUT_NANOS);
   }
@@ -43,6 +57,8 @@ final class HolderBackoff {
     int leader = local.terms().getLeader();
     if (leader != Membership.NO_REPLICA) {
       LogView log = local.log();
+      sinceLeader.restart();
+      lastLedTerm = leader == context.getSelf() ? local.terms().getTerm() : lastLedTerm;
       ledWithoutCommit =
           leader == context.getSelf()
               && log.getTerm(log.getCommitIndex()) < local.terms().getTerm();
@@ -62,7 +78,7 @@ final class HolderBackoff {
     if (heartbeat != null && heartbeat.lastPosition().isAfter(voterPosition)) {
       voterPosition = heartbeat.lastPosition();
       sinceProgress.restart();
-    } else if (isActive() && !peers.hasHealthyElectionQuorum()) {
+    } else if (isAwaitingVoter() && !peers.hasHealthyElectionQuorum()) {
       sinceProgress.restart();
     }
   }

@@ -292,9 +292,10 @@ public final class CatchUp {
     return TransferSources.findNearestSource(local, isEligible.and(peer -> !hasFailed(peer)));
   }
 
-  /** All peers that reach the leader may have slow links to it, and so not be serving. */
+  /** No peer is serving if there is no leader, or all that reach it have slow links to it. */
   private boolean isLastResortSource(Message.Heartbeat heartbeat) {
-    return followsUnreachableLeader(heartbeat)
+    return (followsUnreachableLeader(heartbeat)
+            || (urgent && local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)))
         && !heartbeat.diskStalled()
         && heartbeat.commitIndex() > local.log().getCommitIndex();
   }

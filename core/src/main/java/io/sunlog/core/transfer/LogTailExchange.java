@@ -24,10 +24,12 @@ import java.util.List;
  */
 public final class LogTailExchange {
   /** The time that the peer gets to be elected itself. */
-  private static final long FETCH_DELAY_NANOS = 1500 * Timeouts.MILLISECOND;
+  static final long FETCH_DELAY_NANOS = 1500 * Timeouts.MILLISECOND;
 
   /** Also leaves the blocked voter the time to reach the other voters' logs. */
   private static final long UNBLOCKED_FETCH_DELAY_NANOS = 2500 * Timeouts.MILLISECOND;
+
+  private static final long NOT_IN_MEMORY = -1;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -37,6 +39,7 @@ public final class LogTailExchange {
   private final Follower follower;
   private final CatchUp catchUp;
   private final LogTailWindows windows;
+  private final LogFragments fragments;
   private final ReplicaContext.Stopwatch sinceProgress;
   private final ReplicaContext.Stopwatch sinceFetchNeeded;
 
@@ -67,6 +70,7 @@ public final class LogTailExchange {
     log = local.log();
     peers = local.peers();
     windows = new LogTailWindows(context, peers);
+    fragments = new LogFragments(context, local, this::isAwaitedHolder);
     sinceProgress = context.createStopwatch();
     sinceFetchNeeded = context.startStopwatch();
   }
@@ -75,6 +79,9 @@ public final class LogTailExchange {
     switch (message) {
       case Message.LogTailRequest(LogPosition hint) -> sendTail(sender, hint);
       case Message.LogTailChunk chunk -> handleChunk(sender, chunk);
+      case Message.LogFragmentRequest request -> sendFragment(sender, request);
+      case Message.LogFragment fragment ->
+          fragments.handleFragment(sender, fragment, chunk -> handleChunk(sender, chunk));
       case Message.TransferReport(int senders) -> recovery.recordReportedTransfers(senders);
     }
   }
@@ -83,10 +90,12 @@ public final class LogTailExchange {
   public void recordPartialMessage(int peer) {
     if (peer == source) {
       sinceProgress.restart();
+      fragments.recordPartialChunk();
     }
   }
 
   public void advanceTime() {
+    fragments.advanceTime();
     if (!isFetchNeeded()) {
       if (!mayContinueResponse(source)) {
         source = Membership.NO_REPLICA;
@@ -126,6 +135,18 @@ public final class LogTailExchange {
                             peer,
                             heartbeat -> log.getLastPosition().isAfter(heartbeat.lastPosition())))
             > 0;
+  }
+
+  /** A holder that cannot replicate is elected again and again, and commits nothing. */
+  private boolean isAwaitedHolder(int peer) {
+    if (!isAhead(peer) || !(recovery.needsLongerLog() || recovery.isRepairingRollback())) {
+      return false;
+    }
+    return isFetchNeeded()
+        || (peer == local.terms().getLeader()
+            && recovery.isVoter()
+            && peers.isConnected(
+                peer, heartbeat -> heartbeat.commitPosition().term() < heartbeat.term()));
   }
 
   private boolean isBlocked(int peer) {
@@ -226,30 +247,52 @@ public final class LogTailExchange {
   }
 
   private void sendTail(int peer, LogPosition hint) {
-    long term = local.terms().getTerm();
-    LogPosition lastPosition = log.getLastPosition();
-    long nextIndex = log.findLastPossibleMatch(hint) + 1;
-    if (nextIndex < log.getFirstCachedIndex()
-        || log.findEntryStart(nextIndex) <= log.getBase().index()) {
-      context.sendMessage(
-          peer, new Message.LogTailChunk(term, lastPosition, List.of(), lastPosition, true));
+    long nextIndex = findFirstIndexToSend(hint);
+    if (nextIndex == NOT_IN_MEMORY) {
+      context.sendMessage(peer, createChunk(log.getLastPosition(), List.of(), true));
       return;
     }
-    nextIndex = log.findEntryStart(nextIndex);
     int windowBytes = windows.updateWindowBytes(peer);
     long excessBytes = Math.max(0, log.getBytesAfter(nextIndex - 1) - windowBytes);
-    boolean endsResponse = nextIndex > lastPosition.index();
+    boolean endsResponse = nextIndex > log.getLastIndex();
     while (!endsResponse) {
       LogPosition previous = log.getPosition(nextIndex - 1);
       List<LogEntry> entries =
           log.getEntries(
               nextIndex,
-              lastPosition.index(),
+              log.getLastIndex(),
               Math.min(windowBytes, context.getLimits().maxBatchBytes()));
       nextIndex = entries.getLast().getLastIndex() + 1;
       endsResponse = log.getBytesAfter(nextIndex - 1) <= excessBytes;
-      context.sendMessage(
-          peer, new Message.LogTailChunk(term, previous, entries, lastPosition, endsResponse));
+      context.sendMessage(peer, createChunk(previous, entries, endsResponse));
     }
+  }
+
+  private void sendFragment(int peer, Message.LogFragmentRequest request) {
+    long nextIndex = findFirstIndexToSend(request.hint());
+    if (nextIndex <= log.getLastIndex()) {
+      Message.LogTailChunk chunk =
+          nextIndex == NOT_IN_MEMORY
+              ? createChunk(log.getLastPosition(), List.of(), true)
+              : createChunk(
+                  log.getPosition(nextIndex - 1),
+                  log.getEntries(nextIndex, log.getLastIndex(), Message.LogFragment.MAX_BYTES),
+                  true);
+      context.sendMessage(peer, LogFragments.createFragment(request, chunk));
+    }
+  }
+
+  private long findFirstIndexToSend(LogPosition hint) {
+    long nextIndex = log.findLastPossibleMatch(hint) + 1;
+    return nextIndex < log.getFirstCachedIndex()
+            || log.findEntryStart(nextIndex) <= log.getBase().index()
+        ? NOT_IN_MEMORY
+        : log.findEntryStart(nextIndex);
+  }
+
+  private Message.LogTailChunk createChunk(
+      LogPosition previous, List<LogEntry> entries, boolean endsResponse) {
+    return new Message.LogTailChunk(
+        local.terms().getTerm(), previous, entries, log.getLastPosition(), endsResponse);
   }
 }

@@ -130,7 +130,9 @@ public final class MessageCodec {
             Message.TermEndsRequest.class,
             Message.TermEndsReply.class,
             Message.DigestRequest.class,
-            Message.DigestReply.class));
+            Message.DigestReply.class,
+            Message.LogFragmentRequest.class,
+            Message.LogFragment.class));
   }
 
   /** Adds the types that have an encoding of their own. */

@@ -131,6 +131,15 @@ public final class MessageGenerator {
         new Message.LogTailRequest(nextPosition()),
         new Message.TransferReport(1 << nextReplica()),
         nextLogTailChunk(),
+        new Message.LogFragmentRequest(nextPosition(), random.nextInt(1 << 20)),
+        new Message.LogFragment(
+            new Message.LogFragmentRequest(nextPosition(), random.nextInt(1 << 10)),
+            nextCount(),
+            nextPosition(),
+            nextPosition(),
+            random.nextInt(1 << 16),
+            random.nextInt(),
+            new byte[random.nextInt(Message.LogFragment.MAX_BYTES + 1)]),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.LinkProbeRequest(
             random.nextLong(), 1 << nextReplica(), random.nextInt(1 << 20)),

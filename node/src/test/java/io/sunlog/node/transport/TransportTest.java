@@ -448,11 +448,11 @@ final class TransportTest {
 
     fixture.waitUntil(() -> endpointA.hasWarning("not a sunlog replica"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("98 to 99, and this replica 4 to 4; upgrade this replica"));
+        () -> endpointA.hasWarning("98 to 99, and this replica 4 to 5; upgrade this replica"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("1 to 1, and this replica 4 to 4; upgrade the peer"));
+        () -> endpointA.hasWarning("1 to 1, and this replica 4 to 5; upgrade the peer"));
     fixture.waitUntil(
-        () -> endpointA.hasWarning("2 to 3, and this replica 4 to 4; upgrade the peer"));
+        () -> endpointA.hasWarning("2 to 3, and this replica 4 to 5; upgrade the peer"));
     assertThat(endpointA.deliveries).isEmpty();
   }
 

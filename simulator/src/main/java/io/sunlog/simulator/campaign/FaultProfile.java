@@ -7,6 +7,13 @@ public enum FaultProfile {
 
   /** Every third fault is a rollback to a recent copy, among crashes, pauses and partitions. */
   ROLLBACKS,
+
+  /**
+   * The standard faults, mostly on nine replicas. In the resumption phase, the replicas outside the
+   * quorum have any fault, and some inside it have just restarted or have a slow disk.
+   */
+  OUTAGES,
+
   /** The standard faults, except stopped clocks, and reads that accept staleness. */
   STALE_READS,
 

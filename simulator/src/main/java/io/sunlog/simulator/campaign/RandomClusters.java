@@ -29,8 +29,10 @@ final class RandomClusters {
 
   private RandomClusters() {}
 
-  static int drawReplicaCount(RandomChoices choices) {
-    return choices.drawElement(REPLICA_COUNTS);
+  static int drawReplicaCount(RandomChoices choices, FaultProfile profile) {
+    return profile == FaultProfile.OUTAGES && choices.drawBoolean(0.5)
+        ? 9
+        : choices.drawElement(REPLICA_COUNTS);
   }
 
   static ClusterBuilder drawCluster(RandomChoices choices, int replicaCount) {

@@ -39,6 +39,7 @@ public final class Simulation {
         runCluster(
             seed,
             replicaCount,
+            profile,
             trace,
             (cluster, choices) -> runPhases(cluster, choices, profile, withLoad));
     if (result.violation() != null) {
@@ -51,6 +52,7 @@ public final class Simulation {
         runCluster(
             seed,
             replicaCount,
+            profile,
             trace,
             (cluster, choices) -> runThroughResumption(cluster, choices, profile, !withLoad));
     return replay.violation() == null ? result : replay;
@@ -59,10 +61,11 @@ public final class Simulation {
   private static SimulationResult runCluster(
       long seed,
       int replicaCount,
+      FaultProfile profile,
       @Nullable Consumer<String> trace,
       BiConsumer<SimulatedCluster, RandomChoices> phases) {
     RandomChoices choices = new RandomChoices(new SplittableRandom(seed));
-    int drawnCount = RandomClusters.drawReplicaCount(choices);
+    int drawnCount = RandomClusters.drawReplicaCount(choices, profile);
     SimulatedCluster cluster =
         RandomClusters.drawCluster(
                 choices.split(), replicaCount == ANY_REPLICA_COUNT ? drawnCount : replicaCount)
@@ -116,7 +119,7 @@ public final class Simulation {
     cluster.runFor(choices.drawDuration(6000, 20_000));
     faults.stopFaults();
     workload.pauseClients();
-    LivenessCheck liveness = new LivenessCheck(cluster, choices.split());
+    LivenessCheck liveness = new LivenessCheck(cluster, choices.split(), profile);
     liveness.requireWritesToResume(withLoad ? workload::resumeClientsWithoutNewSessions : () -> {});
     workload.stopClients();
     return liveness;

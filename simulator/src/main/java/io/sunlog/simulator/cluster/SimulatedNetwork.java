@@ -216,6 +216,18 @@ public final class SimulatedNetwork {
     return rules.getLast();
   }
 
+  /** Drops the messages from and to {@code replica} whose encoding exceeds {@code maxBytes}. */
+  public Rule dropLargeMessages(int replica, int maxBytes) {
+    return dropMessages(
+        envelope -> {
+          if (envelope.sender() != replica && envelope.recipient() != replica) {
+            return false;
+          }
+          codec.encodeMessage(envelope.message(), buffer.clear());
+          return buffer.readableBytes() > maxBytes;
+        });
+  }
+
   public Rule holdMessages(Predicate<Envelope> predicate) {
     rules.add(new Rule(predicate, true));
     return rules.getLast();

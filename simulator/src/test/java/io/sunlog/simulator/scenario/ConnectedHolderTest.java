@@ -6,12 +6,11 @@ import static io.sunlog.core.state.context.ProtocolEvent.DISK_VOUCHED_FOR;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_STARTED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
 import static io.sunlog.simulator.scenario.Messages.carriesChunkOf;
-import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.carriesLogTail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.TransferObject.SnapshotFile;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.ProcessThrottle;
@@ -98,7 +97,7 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
     startCluster();
     sellSeatAndKillHolders();
     startHolder(HolderFault.HUNG_DISK);
-    Rule chunks = network.dropMessages(hasType(Message.LogTailChunk.class));
+    Rule chunks = network.dropMessages(carriesLogTail());
     getReplica(SEOUL).rollBackDisk(backup);
     getReplica(SEOUL).startProcess();
 

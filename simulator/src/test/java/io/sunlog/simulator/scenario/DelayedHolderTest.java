@@ -14,9 +14,21 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader has an uncommitted entry, and the delay of all links to Tokyo grows to 6 s. */
 class DelayedHolderTest extends Scenario {
+  @Test
+  @ExpectedToFail(value = "HANG-376", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForTheDelayedHolders() {
+    appendUncommittedEntry(TOKYO_1, TOKYO_2);
+    getReplica(SEOUL).restartProcess();
+
+    increaseDelays();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
   @Test
   void writesResumeAfterOneRoundTripToTheDelayedHolders() {
     appendUncommittedEntry(TOKYO_1, TOKYO_2);

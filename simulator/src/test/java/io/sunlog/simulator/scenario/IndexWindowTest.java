@@ -2,6 +2,7 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.model.log.Payload.WindowSize.MIN_SIZE;
 import static io.sunlog.simulator.scenario.Messages.carriesEntry;
+import static io.sunlog.simulator.scenario.Messages.carriesLogTail;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -148,7 +149,7 @@ class IndexWindowTest extends Scenario {
         hasType(Message.Append.class)
             .or(hasType(Message.RelayedAppend.class))
             .or(hasType(Message.LogChunk.class))
-            .or(hasType(Message.LogTailChunk.class))
+            .or(carriesLogTail())
             .and(isFrom(leader)));
   }
 

@@ -58,6 +58,16 @@ final class Messages {
         .or(hasType(Message.LogChunk.class, chunk -> hasMatch.test(chunk.entries())));
   }
 
+  /** Matches the requests for a log's tail without a leader, on both of their lanes. */
+  static Predicate<Envelope> requestsLogTail() {
+    return hasType(Message.LogTailRequest.class).or(hasType(Message.LogFragmentRequest.class));
+  }
+
+  /** Matches the answers to {@link #requestsLogTail}. */
+  static Predicate<Envelope> carriesLogTail() {
+    return hasType(Message.LogTailChunk.class).or(hasType(Message.LogFragment.class));
+  }
+
   static Predicate<Envelope> announcesCommitOf(long index) {
     return hasType(Append.class, append -> append.commitIndex() >= index);
   }

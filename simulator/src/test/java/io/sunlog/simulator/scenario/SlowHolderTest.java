@@ -7,6 +7,7 @@ import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
+import static io.sunlog.simulator.scenario.Messages.requestsLogTail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -292,6 +293,20 @@ class SlowHolderTest extends CrashedHoldersScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
+  @Test
+  @ExpectedToFail(value = "HANG-376", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForTheUploadOfAGatewayWithoutHeartbeats() {
+    startCluster();
+    applyToReplicas(SimulatedReplica::losePower, TOKYO_1, SEOUL);
+    network.holdMessages(isFrom(TOKYO_2));
+    cluster.runFor(ofMillis(500));
+    repeatAction(ofMillis(50), () -> network.reportPartialDataMessage(TOKYO_2, LONDON_1));
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
   /** For 10 s, only parts of one message from tokyo-2 arrive, at london-1. */
   private void restartSeoulDuringUpload() {
     network.holdMessages(isFrom(TOKYO_2));
@@ -352,35 +367,70 @@ class SlowHolderTest extends CrashedHoldersScenario {
 
   @Test
   void restartedVoterFetchesTheLogOfAnUnelectableFollower() {
+    connectHolderOnlyToSeoul();
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  @Test
+  void restartedVoterDoesNotWaitForAHolderThatCannotSendItsLog() {
+    connectHolderOnlyToSeoul();
+    network.dropMessages(hasType(Message.LogTailRequest.class));
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  private void connectHolderOnlyToSeoul() {
     startCluster();
     network.isolateReplicas(TOKYO_1, TOKYO_2);
     submitOrder(TOKYO_1, SEAT);
     cluster.runFor(ofMillis(50));
     applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, SEOUL);
     network.healLink(TOKYO_2, SEOUL);
-
-    getReplica(SEOUL).startProcess();
-
-    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
   /** To the running replicas, this equals a rollback of seoul-1 after a commit of the tail. */
   @Test
   void writesResumeOnceTheTailHasLeftTheSlowFollowerOfADeadLeader() {
+    restartSeoulBesideSlowFollower();
+    cluster.runFor(TAIL_TRANSFER_TIME);
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-376", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForTheTailOfASlowFollower() {
+    restartSeoulBesideSlowFollower();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  private void restartSeoulBesideSlowFollower() {
     startCluster();
     network.isolateReplicas(TOKYO_1, TOKYO_2);
     appendLongTail();
     applyToReplicas(SimulatedReplica::losePower, TOKYO_1, SEOUL);
     network.healAllLinks();
     network.limitUplink(TOKYO_2, UPLINK_BYTES_PER_SECOND);
-
     getReplica(SEOUL).startProcess();
-    cluster.runFor(TAIL_TRANSFER_TIME);
-
-    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
-  /** As the previous test, with a short tail and a round trip that grows to 12 s. */
+  @Test
+  @ExpectedToFail(value = "HANG-376", withExceptions = AssertionError.class)
+  void restartedVoterDoesNotWaitForAVeryDistantFollower() {
+    killLeaderAfterAppendToOneFollower();
+    getReplica(SEOUL).losePower();
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResumeAfterHolderDelayGrows(TOKYO_1);
+  }
+
+  /** The holder has a short tail and a round trip that grows to 12 s. */
   @Test
   void writesResumeAfterOneRoundTripToAVeryDistantFollower() {
     killLeaderAfterAppendToOneFollower();
@@ -483,7 +533,7 @@ class SlowHolderTest extends CrashedHoldersScenario {
 
   /** The holder's tail cannot be replicated until the delay has reached its final value. */
   private void increaseHolderDelay() {
-    Rule tailRequests = network.dropMessages(hasType(Message.LogTailRequest.class));
+    Rule tailRequests = network.dropMessages(requestsLogTail());
     Rule voteRequests =
         network.dropMessages(isFrom(TOKYO_2).and(hasType(Message.VoteRequest.class)));
     for (int delayMillis = 100; delayMillis <= 12_000; delayMillis += 100) {

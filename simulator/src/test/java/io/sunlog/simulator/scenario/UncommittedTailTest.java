@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.simulator.scenario.Messages.carriesLogTail;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isTo;
 import static io.sunlog.simulator.scenario.Messages.revealsCommitOf;
@@ -56,14 +57,14 @@ class UncommittedTailTest extends Scenario {
     replicateOnlyTo(TOKYO_2, SEOUL);
     sellSeatWithoutAnnouncingTheCommit();
     applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    network.dropMessages(hasType(Message.LogTailChunk.class));
+    network.dropMessages(carriesLogTail());
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1));
     assertThat(cluster.awaitEvent(ProtocolEvent.ELECTION_STARTED).replica()).isEqualTo(TOKYO_2);
     applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_1, SEOUL, VIRGINIA_1);
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL, VIRGINIA_1);
     cluster.runFor(ofSeconds(5));
     network.releaseAllRules();
-    network.dropMessages(hasType(Message.LogTailChunk.class));
+    network.dropMessages(carriesLogTail());
 
     assertRecoveryKeepsTheSale(TOKYO_2);
   }

@@ -27,7 +27,7 @@ public sealed interface Message {
       case Offer(TransferObject.ProxyResult _) -> Lane.DATA;
       case TransferMessage _, LogChunk _, FeedMessage _ -> Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
-      case TransferReport _ -> Lane.CONTROL;
+      case TransferReport _, LogFragmentRequest _, LogFragment _ -> Lane.CONTROL;
       case ReleaseRequest _, Release _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, DigestMessage _ -> Lane.CONTROL;
@@ -312,6 +312,27 @@ public sealed interface Message {
       LogPosition lastPosition,
       boolean endsResponse)
       implements LogTailMessage {}
+
+  /** Asks for the bytes from {@code offset} of the first entries that answer {@code hint}. */
+  record LogFragmentRequest(LogPosition hint, int offset) implements LogTailMessage {}
+
+  /**
+   * A part of a {@link LogTailChunk}, for a link that carries only small messages.
+   *
+   * @param checksum the CRC32C of all {@code sizeBytes} of the entries, each after its length
+   */
+  record LogFragment(
+      LogFragmentRequest request,
+      long term,
+      LogPosition previous,
+      LogPosition lastPosition,
+      @Wire.Range(max = 2L * LogEntry.MAX_ENCODED_BYTES) int sizeBytes,
+      @Wire.Signed int checksum,
+      @Wire.Size(max = LogFragment.MAX_BYTES) byte[] data)
+      implements LogTailMessage {
+    /** With a heartbeat, its reply and TLS, this fits in a packet of IPv6's minimum MTU. */
+    public static final int MAX_BYTES = 768;
+  }
 
   /** Names the set of the peers whose entries still arrive, while their replies are delayed. */
   record TransferReport(@Wire.ReplicaSet int senders) implements LogTailMessage {}

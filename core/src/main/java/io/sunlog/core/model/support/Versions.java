@@ -3,7 +3,7 @@ package io.sunlog.core.model.support;
 /** The versions of this release. docs/operations/upgrades.md has the rules for raising them. */
 public final class Versions {
   /** The version of the handshake, the frames, the messages and the log entries. */
-  public static final int PROTOCOL = 4;
+  public static final int PROTOCOL = 5;
 
   /** The oldest protocol version of a peer. */
   public static final int MIN_PROTOCOL = 4;
