@@ -58,6 +58,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-pkitesting</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
@@ -77,6 +82,7 @@
           <systemPropertyVariables>
             <aws.disableEc2Metadata>true</aws.disableEc2Metadata>
           </systemPropertyVariables>
+          <excludedEnvironmentVariables>AWS_REGION,AWS_PROFILE</excludedEnvironmentVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -154,6 +154,12 @@ groups:
         annotations:
           summary: "The archive at {{ $labels.instance }} has been due for a base for two hours."
 
+      - alert: SunlogArchiveDamaged
+        expr: sunlog_archive_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive at {{ $labels.instance }} has a missing or damaged object."
+
       - alert: SunlogCertificateExpiring
         expr: sunlog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

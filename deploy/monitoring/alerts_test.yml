@@ -399,6 +399,20 @@ tests:
             exp_annotations:
               summary: "The archive at h:7003 has been due for a base for two hours."
 
+  - name: SunlogArchiveDamaged
+    interval: 1m
+    input_series:
+      - series: sunlog_archive_damaged{instance="h:7003"}
+        values: 0x4 1x5
+    alert_rule_test:
+      - {alertname: SunlogArchiveDamaged, eval_time: 4m, exp_alerts: []}
+      - alertname: SunlogArchiveDamaged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: "h:7003"}
+            exp_annotations:
+              summary: "The archive at h:7003 has a missing or damaged object."
+
   - name: SunlogFeedSizeLimited
     interval: 1m
     input_series:

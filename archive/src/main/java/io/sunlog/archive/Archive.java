@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 record Archive(ObjectStore store) {
   static final String HEAD = "head";
+  static final String HEADS = "heads";
   static final String SEGMENTS = "feed";
   static final String BASES = "bases";
   static final String CHUNKS = "chunks";
   static final long MAX_SEGMENT = 999_999_999_999L;
+
+  /** So many segments share a key in {@link #HEADS}, which bounds its versions in a bucket. */
+  private static final int SEGMENTS_PER_HEAD = 1024;
 
   /** Consecutive entries of one timeline. An idle cluster's segments have none. */
   record Segment(SegmentHeader header, List<AppliedEntry> records) {}
@@ -40,8 +47,38 @@ record Archive(ObjectStore store) {
     return SEGMENTS + "/" + formatNumber(number);
   }
 
+  /** Returns the key that has the latest header while the last segment is {@code number}. */
+  static String getHeadKey(long number) {
+    return HEADS + "/" + formatNumber(number - number % SEGMENTS_PER_HEAD);
+  }
+
+  /** Returns the latest header. {@link #HEAD} has it in format 1, and else selects its key. */
   SegmentHeader readHead() throws IOException {
-    return readObject(HEAD, SegmentHeader::readFrom);
+    record Root(SegmentHeader header, int version) {}
+    Root root =
+        readObject(
+            HEAD, (input, version) -> new Root(SegmentHeader.readFrom(input, version), version));
+    return root.version == 1
+        ? root.header
+        : readObject(getHeadKey(root.header.number()), SegmentHeader::readFrom);
+  }
+
+  /** {@code previous} is the present head, or null to write {@link #HEAD} in any case. */
+  void writeHead(SegmentHeader header, @Nullable SegmentHeader previous) throws IOException {
+    byte[] object = ObjectCodec.encodeObject(header::writeTo);
+    String key = getHeadKey(header.number());
+    store.replaceObject(key, object);
+    if (previous == null || !key.equals(getHeadKey(previous.number()))) {
+      store.replaceObject(HEAD, object);
+    }
+  }
+
+  /** Returns the keys in {@link #HEADS} that only segments before {@code number} have used. */
+  List<String> listHeadKeys(long number) throws IOException {
+    return store.listNames(HEADS, "0", getHeadKey(number).substring(HEADS.length() + 1)).stream()
+        .filter(name -> name.matches("\\d{12}"))
+        .map(name -> HEADS + "/" + name)
+        .toList();
   }
 
   /** Returns null if the store has no archive. */
@@ -87,8 +124,8 @@ record Archive(ObjectStore store) {
   Segment readSegment(long number) throws IOException {
     return readObject(
         getSegmentKey(number),
-        input -> {
-          SegmentHeader header = SegmentHeader.readFrom(input);
+        (input, version) -> {
+          SegmentHeader header = SegmentHeader.readFrom(input, version);
           if (header.number() != number) {
             throw new IOException("it holds segment " + header.number());
           }
@@ -108,8 +145,8 @@ record Archive(ObjectStore store) {
   BaseManifest readManifest(BaseId id) throws IOException {
     return readObject(
         id.getKey(),
-        input -> {
-          BaseManifest manifest = BaseManifest.readFrom(input);
+        (input, version) -> {
+          BaseManifest manifest = BaseManifest.readFrom(input, version);
           if (!manifest.id().equals(id)) {
             throw new IOException("it holds " + manifest.id().getKey());
           }
@@ -120,7 +157,7 @@ record Archive(ObjectStore store) {
   byte[] readChunk(ChunkId id) throws IOException {
     return readObject(
         id.getKey(),
-        input -> {
+        (input, _) -> {
           byte[] bytes = input.readAllBytes();
           if (!ChunkHash.computeHash(bytes, bytes.length).equals(id.hash())) {
             throw new IOException("it holds another chunk");
@@ -129,10 +166,39 @@ record Archive(ObjectStore store) {
         });
   }
 
+  /** Returns the header of segment {@code number}, or null if that is missing or damaged. */
+  @Nullable SegmentHeader findHeader(long number) throws IOException {
+    try {
+      return readSegment(number).header();
+    } catch (ArchiveException missingOrDamaged) {
+      return null;
+    }
+  }
+
+  /** Reads the objects {@code ids}, and returns why each missing or damaged one is unusable. */
+  static <T> Map<T, String> findProblems(Stream<T> ids, ParallelTasks.Action<T> reader)
+      throws IOException {
+    Map<T, String> problems = new ConcurrentHashMap<>();
+    ParallelTasks.runAll(
+        ids.iterator(),
+        id -> {
+          try {
+            reader.runAction(id);
+          } catch (ArchiveException e) {
+            problems.put(id, String.valueOf(e.getMessage()));
+          }
+        });
+    return problems;
+  }
+
+  ArchiveException createAbsence(String key) {
+    return new ArchiveException(store.getLocation(key) + " is missing");
+  }
+
   private <T> T readObject(String key, ObjectCodec.Parser<T> parser) throws IOException {
     byte[] object = store.readObject(key);
     if (object == null) {
-      throw new ArchiveException(store.getLocation(key) + " is missing");
+      throw createAbsence(key);
     }
     return ObjectCodec.decodeObject(object, store.getLocation(key), parser);
   }

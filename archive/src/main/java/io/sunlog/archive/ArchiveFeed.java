@@ -25,6 +25,14 @@ public record ArchiveFeed(ArchiveReader reader) {
 
   /** Passes the records from {@code fromIndex} on to {@code visitor}, until it returns false. */
   public void readRecords(long fromIndex, Predicate<AppliedEntry> visitor) throws IOException {
+    if (readAvailableRecords(fromIndex, visitor)) {
+      // This throws if later segments may have been lost.
+      var _ = reader.getLastIndex();
+    }
+  }
+
+  /** Like {@link #readRecords}, and returns whether it has reached the last known segment's end. */
+  boolean readAvailableRecords(long fromIndex, Predicate<AppliedEntry> visitor) throws IOException {
     long firstSegment = reader.findFirstLaterSegment(header -> header.getLastIndex() < fromIndex);
     var numbers = LongStream.rangeClosed(firstSegment, reader.getHeader().number()).iterator();
     try (var segments =
@@ -32,12 +40,11 @@ public record ArchiveFeed(ArchiveReader reader) {
       while (segments.hasResult()) {
         for (AppliedEntry record : segments.takeResult().records()) {
           if (record.entry().getIndex() >= fromIndex && !visitor.test(record)) {
-            return;
+            return false;
           }
         }
       }
     }
-    // This throws if later segments may have been lost.
-    var _ = reader.getLastIndex();
+    return true;
   }
 }

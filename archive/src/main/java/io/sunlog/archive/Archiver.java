@@ -14,18 +14,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a continuous archive. One thread follows the change feed, and another adds bases and
- * prunes. Both retry whatever is not an {@link ArchiveException}.
+ * Keeps a continuous archive. One thread follows the change feed, and another runs the {@link
+ * Maintainer}. Both retry whatever is not an {@link ArchiveException}.
  */
 @StableApi
 public final class Archiver implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration MAX_BASE_RETRY_DELAY = Duration.ofMinutes(1);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
-
-  /** A base is also due after this much feed, or its own size if more, which bounds a replay. */
-  private static final long MIN_BASE_INTERVAL_BYTES = 2L << 30;
 
   /**
    * The schedule of bases and deletions.
@@ -47,8 +43,8 @@ public final class Archiver implements AutoCloseable {
    * The archive's progress.
    *
    * @param following whether this archiver has written a segment
-   * @param age an upper bound on the age of the oldest write that no segment has
-   * @param lastBaseTime null while the latest entries have no base, as at the first start
+   * @param age an upper bound on the age of the oldest write that cannot be restored
+   * @param lastBaseTime null while the latest entries have no intact base, as at the first start
    */
   public record Status(
       boolean following,
@@ -62,41 +58,43 @@ public final class Archiver implements AutoCloseable {
     void runLoop() throws IOException, InterruptedException;
   }
 
-  private final Archive archive;
-  private final ArchiveSource source;
-  private final Options options;
   private final SegmentWriter writer;
   private final FeedFollower follower;
+  private final Maintainer maintainer;
   private final List<Thread> threads;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private volatile @Nullable BaseId lastBase;
-  private volatile long lastBaseNanos;
+
+  /** The monotonic time of the archive's oldest entry, or of this start for a new archive. */
+  private final long firstEntryNanos;
+
   private volatile boolean stopping;
 
-  private Archiver(Archive archive, ArchiveSource source, Options options) throws IOException {
-    this.archive = archive;
-    this.source = source;
-    this.options = options;
+  /** Starts no thread. */
+  Archiver(Archive archive, ArchiveSource source, Options options, WriterClock clock)
+      throws IOException {
     Archive.End end = archive.findEnd();
+    if (end != null && end.headProblem() != null) {
+      LOGGER.warn("{}; the archive continues after its last segment", end.headProblem());
+    }
     SegmentHeader header = end == null ? null : end.header();
-    writer = new SegmentWriter(archive, header);
-    Duration age = header == null ? Duration.ZERO : measureAge(header.completeMillis());
-    follower = new FeedFollower(source, writer, age);
-    BaseId base = end == null ? null : findUsableBase(end);
-    lastBase = base;
-    lastBaseNanos =
-        System.nanoTime() - (base == null ? 0 : measureAge(base.wallTimeMillis()).toNanos());
+    firstEntryNanos =
+        header == null
+            ? clock.readNanos()
+            : clock.convertToNanos(header.timelines().getFirst().firstEntryMillis());
+    writer = new SegmentWriter(archive, header, clock);
+    follower = new FeedFollower(source, writer);
+    maintainer = new Maintainer(archive, source, options, writer, this::reportFailure);
     threads =
         List.of(
             createThread("sunlog-archive-feed", this::followFeed),
-            createThread("sunlog-archive-base", this::writeBases));
+            createThread("sunlog-archive-base", this::maintainArchive));
   }
 
   /** Starts or resumes the archive in {@code store}, which the caller closes after this. */
   public static Archiver start(ObjectStore store, ArchiveSource source, Options options)
       throws IOException {
     ZstdLibrary.loadLibrary();
-    Archiver archiver = new Archiver(new Archive(store), source, options);
+    Archiver archiver = new Archiver(new Archive(store), source, options, WriterClock.SYSTEM);
     archiver.threads.forEach(Thread::start);
     return archiver;
   }
@@ -104,13 +102,24 @@ public final class Archiver implements AutoCloseable {
   /** Returns the status without blocking. */
   public Status getStatus() {
     SegmentHeader header = writer.findDurableHeader();
-    BaseId base = findCurrentBase();
+    BaseId base = maintainer.findCurrentBase();
+    Duration age = follower.measureAge();
+    if (!(maintainer.isRestorable() && follower.isAgeValid())) {
+      age =
+          Duration.ofNanos(
+              Math.max(age.toNanos(), writer.getClock().readNanos() - firstEntryNanos));
+    }
     return new Status(
         writer.hasWritten(),
         header == null ? 0 : header.getLastIndex(),
-        follower.measureAge(),
+        age,
         base == null ? null : Instant.ofEpochMilli(base.wallTimeMillis()),
-        isBaseDue());
+        maintainer.isBaseDue());
+  }
+
+  /** Returns, without blocking, whether the writer knows of a missing or damaged object. */
+  public boolean isDamaged() {
+    return maintainer.isDamaged();
   }
 
   /** Returns a future that completes after {@link #close}, or fails with the cause of a stop. */
@@ -136,29 +145,12 @@ public final class Archiver implements AutoCloseable {
     }
   }
 
-  /** Returns the latest base, unless later entries need a new one because of damage. */
-  private @Nullable BaseId findUsableBase(Archive.End end) throws IOException {
-    if (end.headProblem() != null) {
-      LOGGER.warn("{}; the archive continues after its last segment", end.headProblem());
-    }
-    List<BaseId> bases = archive.listBases();
-    try {
-      var _ = archive.readSegment(end.header().number());
-      return bases.isEmpty() ? null : archive.readManifest(bases.getLast()).id();
-    } catch (ArchiveException e) {
-      LOGGER.warn("{}; the archive continues with a new base", e.getMessage());
-      return null;
-    }
+  FeedFollower getFollower() {
+    return follower;
   }
 
-  private @Nullable BaseId findCurrentBase() {
-    BaseId base = lastBase;
-    SegmentHeader header = writer.findDurableHeader();
-    if (base == null || header == null) {
-      return null;
-    }
-    Timeline timeline = header.timelines().getLast();
-    return timeline.firstBase() != null && timeline.containsIndex(base.index()) ? base : null;
+  Maintainer getMaintainer() {
+    return maintainer;
   }
 
   private void followFeed() throws ArchiveException, InterruptedException {
@@ -186,54 +178,10 @@ public final class Archiver implements AutoCloseable {
     }
   }
 
-  private void writeBases() throws ArchiveException, InterruptedException {
-    long dueBytes = MIN_BASE_INTERVAL_BYTES;
-    Duration delay = POLL_INTERVAL;
-    boolean pruned = false;
+  private void maintainArchive() throws ArchiveException, InterruptedException {
     while (!stopping) {
-      Thread.sleep(delay);
-      if (!writer.hasWritten()) {
-        continue;
-      }
-      try {
-        long writtenBytes = writer.getWrittenBytes();
-        if (isBaseDue() || writtenBytes >= dueBytes) {
-          BaseWriter baseWriter = new BaseWriter(archive, writer);
-          BaseId base = baseWriter.writeBase(source);
-          lastBaseNanos = System.nanoTime();
-          lastBase = base;
-          dueBytes = writtenBytes + Math.max(MIN_BASE_INTERVAL_BYTES, baseWriter.getContentBytes());
-          pruned = false;
-        }
-        delay = POLL_INTERVAL;
-      } catch (ArchiveException e) {
-        throw e;
-      } catch (IOException e) {
-        delay = Duration.ofMillis(Math.min(2 * delay.toMillis(), MAX_BASE_RETRY_DELAY.toMillis()));
-        reportFailure("Cannot archive a base", e);
-      }
-      if (!pruned) {
-        pruned = true;
-        pruneArchive();
-      }
-    }
-  }
-
-  private boolean isBaseDue() {
-    return findCurrentBase() == null
-        || Duration.ofNanos(System.nanoTime() - lastBaseNanos).compareTo(options.baseInterval())
-            >= 0;
-  }
-
-  /** A failure costs only space, and the next base repeats the work. */
-  private void pruneArchive() {
-    Duration retention = options.retention();
-    try {
-      if (retention != null) {
-        new Pruner(archive, writer).pruneArchive(retention);
-      }
-    } catch (IOException e) {
-      reportFailure("Cannot prune the archive", e);
+      Thread.sleep(POLL_INTERVAL);
+      maintainer.runStep();
     }
   }
 
@@ -241,10 +189,6 @@ public final class Archiver implements AutoCloseable {
     if (!stopping) {
       LOGGER.warn("{}: {}", summary, describeFailure(failure));
     }
-  }
-
-  private static Duration measureAge(long wallTimeMillis) {
-    return Duration.ofMillis(Math.max(0, System.currentTimeMillis() - wallTimeMillis));
   }
 
   private static String describeFailure(IOException failure) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
  * Names a base, which is the whole state at {@code index}.
  *
  * @param segment no earlier segment has an entry after {@code index}
- * @param wallTimeMillis the source replica's clock at the capture
+ * @param wallTimeMillis the writer's clock at the capture, which decides no deletion
  */
 @StableApi
 public record BaseId(long segment, long index, long wallTimeMillis) {

@@ -10,8 +10,12 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The chunks that, in order, form the content of a snapshot. */
-record BaseManifest(BaseId id, long term, List<ChunkId> chunks) {
+/**
+ * The chunks that, in order, form the content of a snapshot.
+ *
+ * @param uptimeMillis the archive's {@link SegmentHeader#uptimeMillis uptime} after the capture
+ */
+record BaseManifest(BaseId id, long term, long uptimeMillis, List<ChunkId> chunks) {
   /**
    * Names a chunk.
    *
@@ -36,6 +40,7 @@ record BaseManifest(BaseId id, long term, List<ChunkId> chunks) {
   void writeTo(DataOutputStream output) throws IOException {
     id.writeTo(output);
     output.writeLong(term);
+    output.writeLong(uptimeMillis);
     output.writeInt(chunks.size());
     for (ChunkId chunk : chunks) {
       output.writeLong(chunk.segment);
@@ -43,13 +48,14 @@ record BaseManifest(BaseId id, long term, List<ChunkId> chunks) {
     }
   }
 
-  static BaseManifest readFrom(DataInputStream input) throws IOException {
+  static BaseManifest readFrom(DataInputStream input, int version) throws IOException {
     BaseId id = BaseId.readFrom(input);
     long term = input.readLong();
+    long uptimeMillis = version == 1 ? 0 : input.readLong();
     List<ChunkId> chunks = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       chunks.add(new ChunkId(input.readLong(), ChunkHash.readFrom(input)));
     }
-    return new BaseManifest(id, term, chunks);
+    return new BaseManifest(id, term, uptimeMillis, chunks);
   }
 }

@@ -27,30 +27,41 @@ final class FeedFollower {
 
   private final ArchiveSource source;
   private final SegmentWriter writer;
+  private final WriterClock clock;
   private long lastSegmentNanos;
 
-  /** The archive has every write that was acknowledged before this {@link System#nanoTime}. */
+  /** The archive has every write that was acknowledged before this monotonic time. */
   private volatile long completeNanos;
 
-  /** {@code age} is the archive's at this moment. */
-  FeedFollower(ArchiveSource source, SegmentWriter writer, Duration age) {
+  /** The writer's generation for which {@link #completeNanos} holds. */
+  private volatile int completeGeneration;
+
+  FeedFollower(ArchiveSource source, SegmentWriter writer) {
     this.source = source;
     this.writer = writer;
-    completeNanos = System.nanoTime() - age.toNanos();
+    clock = writer.getClock();
+    SegmentHeader header = writer.findDurableHeader();
+    completeNanos =
+        header == null ? clock.readNanos() : clock.convertToNanos(header.completeMillis());
+    lastSegmentNanos = clock.readNanos() - IDLE_SEGMENT_INTERVAL.toNanos();
   }
 
-  /**
-   * Returns an upper bound on the age of a write that the archive lacks. Any thread may call it.
-   */
+  /** Returns an upper bound on the age of a write that no segment has. Any thread may call it. */
   Duration measureAge() {
-    return Duration.ofNanos(Math.max(0, System.nanoTime() - completeNanos));
+    return Duration.ofNanos(Math.max(0, clock.readNanos() - completeNanos));
+  }
+
+  /** Returns false while {@link #measureAge} counts segments that the store has lost. */
+  boolean isAgeValid() {
+    return completeGeneration == writer.getGeneration();
   }
 
   /** Follows one stream until it is old, or fails. */
   void followStream() throws IOException {
     writeRemainingRecords();
-    long startNanos = System.nanoTime();
-    long fromIndex = writer.getLastIndex();
+    long startNanos = clock.readNanos();
+    int generation = writer.getGeneration();
+    long fromIndex = writer.startStream();
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(source.openFeed(fromIndex), BUFFER_BYTES))) {
       writer.verifyOrigin(Origin.readFrom(input));
@@ -65,7 +76,7 @@ final class FeedFollower {
         }
         Checkpoint checkpoint = Checkpoint.readFrom(input);
         if (hasRecord) {
-          handleCheckpoint(checkpoint, startNanos + checkpoint.elapsedNanos());
+          handleCheckpoint(checkpoint, startNanos + checkpoint.elapsedNanos(), generation);
         } else if (fromIndex > 0 && ++shortCheckpointCount == MAX_SHORT_CHECKPOINT_COUNT) {
           throw writer.createDivergence(
               "ends at index %d, before %d".formatted(checkpoint.index(), fromIndex));
@@ -87,22 +98,27 @@ final class FeedFollower {
     }
   }
 
-  private void handleCheckpoint(Checkpoint checkpoint, long checkpointNanos) throws IOException {
-    // One fast clock must neither extend the restorable times nor shorten the retention.
+  private void handleCheckpoint(Checkpoint checkpoint, long checkpointNanos, int generation)
+      throws IOException {
+    // One fast clock must not extend the restorable times.
     long ownTimeMillis =
-        System.currentTimeMillis()
-            - Duration.ofNanos(System.nanoTime() - checkpointNanos).toMillis();
-    writer.markComplete(Math.min(checkpoint.wallTimeMillis(), ownTimeMillis));
+        clock.readWallMillis() - Duration.ofNanos(clock.readNanos() - checkpointNanos).toMillis();
+    writer.markComplete(
+        Math.min(checkpoint.wallTimeMillis(), ownTimeMillis),
+        Math.min(checkpointNanos, clock.readNanos()));
     boolean hasRecords = writer.hasUnwrittenRecords();
     Duration interval = hasRecords ? SEGMENT_INTERVAL : IDLE_SEGMENT_INTERVAL;
-    if (!writer.hasWritten() || checkpointNanos - lastSegmentNanos >= interval.toNanos()) {
+    if (!writer.hasWritten()
+        || generation != completeGeneration
+        || checkpointNanos - lastSegmentNanos >= interval.toNanos()) {
       writer.writeSegment();
       // Checkpoints that have queued behind a slow store share the next segment.
       lastSegmentNanos =
-          Math.max(checkpointNanos, System.nanoTime() - SEGMENT_INTERVAL.toNanos() / 2);
+          Math.max(checkpointNanos, clock.readNanos() - SEGMENT_INTERVAL.toNanos() / 2);
     } else if (hasRecords) {
       return;
     }
     completeNanos = checkpointNanos;
+    completeGeneration = generation;
   }
 }

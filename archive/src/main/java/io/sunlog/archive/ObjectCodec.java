@@ -20,7 +20,7 @@ import java.util.Arrays;
  */
 final class ObjectCodec {
   private static final int MAGIC = 0x534c4152;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
   private static final int DIGEST_BYTES = 32;
   private static final int COMPRESSION_LEVEL = 3;
@@ -32,7 +32,7 @@ final class ObjectCodec {
 
   @FunctionalInterface
   interface Parser<T> {
-    T readFrom(DataInputStream input) throws IOException;
+    T readFrom(DataInputStream input, int version) throws IOException;
   }
 
   private ObjectCodec() {}
@@ -56,9 +56,11 @@ final class ObjectCodec {
       throw new ArchiveException(location + " is truncated or corrupt: its SHA-256 does not match");
     }
     ByteBuffer header = ByteBuffer.wrap(object);
-    if (header.getInt() != MAGIC || header.getInt() != VERSION) {
+    int version = header.getInt() == MAGIC ? header.getInt() : 0;
+    if (version < 1 || version > VERSION) {
       throw new ArchiveException(
-          "%s does not have archive format %d; use a newer release".formatted(location, VERSION));
+          "%s does not have archive format 1 to %d; use a newer release"
+              .formatted(location, VERSION));
     }
     try {
       int length = header.getInt();
@@ -67,7 +69,7 @@ final class ObjectCodec {
       }
       byte[] content =
           Zstd.decompress(Arrays.copyOfRange(object, HEADER_BYTES, digestOffset), length);
-      return parser.readFrom(new DataInputStream(new ByteArrayInputStream(content)));
+      return parser.readFrom(new DataInputStream(new ByteArrayInputStream(content)), version);
     } catch (IOException | IllegalArgumentException | ZstdException e) {
       String cause = e instanceof EOFException ? "it is incomplete" : e.getMessage();
       throw new ArchiveException(location + " is malformed: " + cause, e);

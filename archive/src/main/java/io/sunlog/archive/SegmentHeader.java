@@ -6,15 +6,18 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Describes the archive through the segment {@code number}. The object {@code head} repeats the
- * latest one, which exposes the loss of the last segments.
+ * Describes the archive through the segment {@code number}. The head repeats the latest one, which
+ * exposes the loss of the last segments.
  *
  * @param writerId random for each start of a writer, so that it recognizes its own segment
  * @param lastEntryDigest exposes a cluster with the same id and another history
  * @param previousEntryMillis the highest wall time of an entry before this segment
  * @param completeMillis the archive has every write that was acknowledged before this time
+ * @param uptimeMillis for how long writers had run at that time, by their monotonic clocks. It
+ *     never gains on real time, whatever the wall clocks show
  * @param timelines at least one, by ascending index
  */
 record SegmentHeader(
@@ -24,7 +27,26 @@ record SegmentHeader(
     long lastEntryDigest,
     long previousEntryMillis,
     long completeMillis,
+    long uptimeMillis,
     List<Timeline> timelines) {
+
+  /** The writer and the reader share these checks, so no stored header can be unreadable. */
+  SegmentHeader {
+    Timeline previous = null;
+    for (Timeline timeline : timelines) {
+      if (!timeline.canFollow(previous)) {
+        throw new IllegalArgumentException(timeline + " is out of order");
+      }
+      previous = timeline;
+    }
+    if (previous == null || previous.firstSegment() > number || number >= Archive.MAX_SEGMENT) {
+      throw new IllegalArgumentException("segment " + number + " is outside its timelines");
+    }
+  }
+
+  long getFirstSegment() {
+    return timelines.getFirst().firstSegment();
+  }
 
   long getLastIndex() {
     return timelines.getLast().lastIndex();
@@ -33,6 +55,10 @@ record SegmentHeader(
   /** Returns the highest wall time of an entry. */
   long getLastEntryMillis() {
     return timelines.getLast().lastEntryMillis();
+  }
+
+  @Nullable Timeline findTimeline(long index) {
+    return timelines.stream().filter(each -> each.containsIndex(index)).findFirst().orElse(null);
   }
 
   /** Returns the number of the last segment of {@code timeline}. */
@@ -48,45 +74,29 @@ record SegmentHeader(
     output.writeLong(lastEntryDigest);
     output.writeLong(previousEntryMillis);
     output.writeLong(completeMillis);
+    output.writeLong(uptimeMillis);
     output.writeInt(timelines.size());
     for (Timeline timeline : timelines) {
       timeline.writeTo(output);
     }
   }
 
-  static SegmentHeader readFrom(DataInputStream input) throws IOException {
-    SegmentHeader header =
-        new SegmentHeader(
-            Origin.readFrom(input),
-            input.readLong(),
-            input.readLong(),
-            input.readLong(),
-            input.readLong(),
-            input.readLong(),
-            readTimelines(input));
-    if (header.timelines.isEmpty()
-        || header.timelines.getLast().firstSegment() > header.number
-        || header.number >= Archive.MAX_SEGMENT) {
-      throw new IOException("segment " + header.number + " is outside its timelines");
-    }
-    return header;
+  static SegmentHeader readFrom(DataInputStream input, int version) throws IOException {
+    return new SegmentHeader(
+        Origin.readFrom(input),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        version == 1 ? 0 : input.readLong(),
+        readTimelines(input));
   }
 
   private static List<Timeline> readTimelines(DataInputStream input) throws IOException {
     List<Timeline> timelines = new ArrayList<>();
-    long segment = 0;
-    long index = 0;
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      Timeline timeline = Timeline.readFrom(input);
-      if (timeline.firstSegment() <= segment
-          || timeline.firstIndex() <= index
-          || timeline.forkIndex() >= timeline.firstIndex()
-          || timeline.lastIndex() < timeline.firstIndex()) {
-        throw new IOException(timeline + " is out of order");
-      }
-      segment = timeline.firstSegment();
-      index = timeline.lastIndex();
-      timelines.add(timeline);
+      timelines.add(Timeline.readFrom(input));
     }
     return timelines;
   }

@@ -2,6 +2,7 @@ package io.sunlog.archive;
 
 import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.support.Digests;
 import io.sunlog.node.BackupFormat;
@@ -12,10 +13,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +29,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Collects feed records, and appends them to the archive as segments. Only one writer can create
  * each number, so a second one fails. It is thread-safe.
+ *
+ * <p>The store can lose objects, or be exchanged, as by an unmount. The writer then continues from
+ * what the store has, in a new <em>generation</em>, and the work of the former one fails.
  */
 final class SegmentWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentWriter.class);
   private static final int TARGET_SEGMENT_BYTES = 8 << 20;
+
+  /** A writer that has paused for longer may have put its own head over a successor's. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(30);
+
+  /** A base that names a segment further beyond the last one is not from this archive. */
+  private static final int MAX_PADDING_SEGMENT_COUNT = 1_000_000;
 
   /** A segment whose write has begun. It may exist, so it must be written as it is. */
   private record Upload(SegmentHeader header, byte[] object) {}
 
   private final Archive archive;
   private final ObjectStore store;
+  private final WriterClock clock;
   private final long writerId = new SecureRandom().nextLong();
   private final ByteArrayOutputStream records = new ByteArrayOutputStream();
   private final DataOutputStream recordOutput = new DataOutputStream(records);
@@ -45,24 +59,57 @@ final class SegmentWriter {
   private long lastEntryMillis;
   private @Nullable AppliedEntry lastRecord;
   private long completeMillis;
+  private long completeUptimeMillis;
+
+  /** The monotonic time at which the uptime would have been 0. */
+  private volatile long uptimeStartNanos;
 
   private @Nullable Origin origin;
+
+  /** The origin of the feed stream, until its first record has shown whose history it is. */
+  private @Nullable Origin unverifiedOrigin;
+
+  private boolean streamObsolete;
+  private boolean padded;
+  private long lastUploadNanos;
+  private boolean lossReported;
+
+  /** Whether the next segment also writes {@link Archive#HEAD}, so that it cannot expire. */
+  private boolean renewsHead;
+
+  private final AtomicInteger generation = new AtomicInteger();
   private @Nullable Upload upload;
   private volatile @Nullable SegmentHeader durableHeader;
   private final AtomicLong writtenBytes = new AtomicLong();
 
   /** {@code header} is the archive's last, or null for a new archive. */
   SegmentWriter(Archive archive, @Nullable SegmentHeader header) {
+    this(archive, header, WriterClock.SYSTEM);
+  }
+
+  SegmentWriter(Archive archive, @Nullable SegmentHeader header, WriterClock clock) {
     this.archive = archive;
+    this.clock = clock;
     store = archive.store();
-    durableHeader = header;
+    uptimeStartNanos = clock.readNanos();
+    lastUploadNanos = uptimeStartNanos;
     if (header != null) {
-      origin = header.origin();
-      timelines = header.timelines();
-      lastIndex = header.getLastIndex();
-      lastEntryMillis = header.getLastEntryMillis();
-      completeMillis = header.completeMillis();
+      resumeAfter(header);
     }
+  }
+
+  WriterClock getClock() {
+    return clock;
+  }
+
+  /** Returns how often the store has lost the last segment, without blocking. */
+  int getGeneration() {
+    return generation.get();
+  }
+
+  /** Returns the present {@link SegmentHeader#uptimeMillis}, without blocking. */
+  long measureUptimeMillis() {
+    return convertToUptimeMillis(clock.readNanos());
   }
 
   /** Returns the header of the last segment, without blocking. */
@@ -90,8 +137,20 @@ final class SegmentWriter {
     return records.size() > 0;
   }
 
-  /** Throws unless the archive is new, or belongs to {@code streamOrigin}. */
+  /** Returns the index from which a new feed stream must start. */
+  synchronized long startStream() {
+    streamObsolete = false;
+    return lastIndex;
+  }
+
+  /** Like {@link #verifyOwner}, for a feed stream. Its first record completes the check. */
   synchronized void verifyOrigin(Origin streamOrigin) throws ArchiveException {
+    verifyOwner(streamOrigin);
+    unverifiedOrigin = streamOrigin;
+  }
+
+  /** Throws unless the archive is new, or has the names in {@code streamOrigin}. */
+  synchronized void verifyOwner(Origin streamOrigin) throws ArchiveException {
     if (origin != null && !origin.hasSameOwner(streamOrigin)) {
       throw new ArchiveException(
           ("%s is the archive of cluster \"%s\" (%s), but the replicas are of cluster \"%s\" (%s);"
@@ -103,7 +162,6 @@ final class SegmentWriter {
                   streamOrigin.clusterId(),
                   streamOrigin.stateMachineName()));
     }
-    origin = streamOrigin;
   }
 
   /**
@@ -111,13 +169,20 @@ final class SegmentWriter {
    * again.
    */
   synchronized void addRecord(AppliedEntry record) throws IOException {
+    verifyStream();
     LogEntry entry = record.entry();
     long index = entry.getIndex();
-    if (index <= lastIndex) {
-      if (index < lastIndex || computeDigest(record) != computeLastDigest()) {
-        throw createDivergence("has another entry at index " + index);
-      }
+    if (index < lastIndex || (index == lastIndex && computeDigest(record) != computeLastDigest())) {
+      throw createDivergence("has another entry at index " + index);
+    }
+    if (unverifiedOrigin != null) {
+      adoptOrigin(unverifiedOrigin, entry);
+    }
+    if (index == lastIndex) {
       return;
+    }
+    if (!padded) {
+      writePadding();
     }
     boolean isRecovery = entry.getPreviousIndex() != index - 1;
     boolean startsTimeline = timelines.isEmpty() || isRecovery || index != lastIndex + 1;
@@ -135,9 +200,11 @@ final class SegmentWriter {
     lastRecord = record;
   }
 
-  /** Records that every write acknowledged before {@code wallTimeMillis} has been added. */
-  synchronized void markComplete(long wallTimeMillis) {
+  /** Records that every write acknowledged before one instant, on two clocks, has been added. */
+  synchronized void markComplete(long wallTimeMillis, long timeNanos) throws IOException {
+    verifyStream();
     completeMillis = wallTimeMillis;
+    completeUptimeMillis = convertToUptimeMillis(timeNanos);
   }
 
   ArchiveException createDivergence(String evidence) {
@@ -147,12 +214,17 @@ final class SegmentWriter {
   }
 
   /**
-   * Writes a segment with the result of {@code change}, which proves that no writer has taken over.
+   * Writes a segment with the result of {@code change}, which proves that no writer has taken over,
+   * and that the store is still that of {@code expectedGeneration}.
    */
-  synchronized SegmentHeader changeTimelines(UnaryOperator<List<Timeline>> change)
-      throws IOException {
+  synchronized SegmentHeader changeTimelines(
+      int expectedGeneration, UnaryOperator<List<Timeline>> change) throws IOException {
     finishUpload();
+    if (generation.get() != expectedGeneration) {
+      throw createLossFailure();
+    }
     timelines = change.apply(listCurrentTimelines());
+    renewsHead = true;
     return writeSegment();
   }
 
@@ -168,6 +240,7 @@ final class SegmentWriter {
             computeLastDigest(),
             previous == null ? Long.MAX_VALUE : previous.getLastEntryMillis(),
             completeMillis,
+            completeUptimeMillis,
             listCurrentTimelines());
     byte[] object =
         ObjectCodec.encodeObject(
@@ -186,29 +259,147 @@ final class SegmentWriter {
       return;
     }
     SegmentHeader header = upload.header;
+    byte[] object = upload.object;
     String key = Archive.getSegmentKey(header.number());
-    if (hasOtherWriterReached(header.number())
-        || !(store.createObject(key, upload.object)
-            || Arrays.equals(store.readObject(key), upload.object))) {
-      throw new ArchiveException(
-          "another process has written %s; an archive can have only one writer"
-              .formatted(store.getLocation(key)));
+    long startNanos = clock.readNanos();
+    boolean isHeadCurrent = verifyLastSegment(header);
+    if (!(store.createObject(key, object) || Arrays.equals(store.readObject(key), object))) {
+      throw createConflict(header.number());
     }
-    store.replaceObject(Archive.HEAD, ObjectCodec.encodeObject(header::writeTo));
+    archive.writeHead(header, isHeadCurrent && hasWritten() && !renewsHead ? durableHeader : null);
     upload = null;
+    lossReported = false;
+    renewsHead = false;
+    lastUploadNanos = startNanos;
     writtenBytes.addAndGet(records.size());
     records.reset();
     durableHeader = header;
   }
 
-  /** That writer may have pruned segment {@code number}, whose creation would then succeed. */
-  private boolean hasOtherWriterReached(long number) throws IOException {
-    try {
-      SegmentHeader head = archive.readHead();
-      return head.number() >= number && head.writerId() != writerId;
-    } catch (ArchiveException missingOrDamaged) {
+  /**
+   * Throws unless {@code next} can follow what the store has, and returns whether its head is that
+   * of the last segment.
+   */
+  private boolean verifyLastSegment(SegmentHeader next) throws IOException {
+    long nowNanos = clock.readNanos();
+    SegmentHeader head = nowNanos - lastUploadNanos > MAX_PAUSE.toNanos() ? null : findHead();
+    if (head != null && head.equals(durableHeader)) {
+      return true;
+    }
+    SegmentHeader last = findLastHeader();
+    if (Objects.equals(last, durableHeader)
+        || next.equals(last)
+        || (last == null && lossReported)) {
       return false;
     }
+    // That writer may have pruned the segment, whose creation would then succeed.
+    if (last != null && last.number() >= next.number() && last.writerId() != writerId) {
+      throw createConflict(next.number());
+    }
+    LOGGER.error(
+        "{} ends with segment {}; expected {}. Its objects were deleted, or its volume has changed."
+            + " The archive continues with what remains",
+        store.getLocation(""),
+        last == null ? "none" : last.number(),
+        next.number() - 1);
+    generation.incrementAndGet();
+    streamObsolete = true;
+    if (last == null) {
+      // The numbers continue, so that the lost objects can be copied back.
+      lossReported = true;
+    } else {
+      resumeAfter(last);
+    }
+    throw createLossFailure();
+  }
+
+  private @Nullable SegmentHeader findHead() throws IOException {
+    try {
+      return archive.readHead();
+    } catch (ArchiveException missingOrDamaged) {
+      return null;
+    }
+  }
+
+  private @Nullable SegmentHeader findLastHeader() throws IOException {
+    try {
+      Archive.End end = archive.findEnd();
+      return end == null ? null : end.header();
+    } catch (ArchiveException missingOrDamaged) {
+      return null;
+    }
+  }
+
+  /** Discards what {@code header} lacks, which the next stream sends again. */
+  private void resumeAfter(SegmentHeader header) {
+    origin = header.origin();
+    timelines = header.timelines();
+    lastIndex = header.getLastIndex();
+    lastEntryMillis = header.getLastEntryMillis();
+    lastRecord = null;
+    completeMillis = header.completeMillis();
+    completeUptimeMillis = header.uptimeMillis();
+    uptimeStartNanos = clock.readNanos() - TimeUnit.MILLISECONDS.toNanos(completeUptimeMillis);
+    records.reset();
+    upload = null;
+    padded = false;
+    lossReported = false;
+    durableHeader = header;
+  }
+
+  /**
+   * Keeps {@link BaseId#segment} true of a base that has outlasted the last segments: the entries
+   * after it must not get a lower number than they had.
+   */
+  private void writePadding() throws IOException {
+    if (durableHeader != null) {
+      for (BaseId base : archive.listBases()) {
+        while (getNextNumber() < base.segment()
+            && base.segment() - getNextNumber() <= MAX_PADDING_SEGMENT_COUNT) {
+          writeSegment();
+        }
+      }
+    }
+    padded = true;
+  }
+
+  /** Throws unless the stream that starts with {@code first} continues the archive's log. */
+  private void adoptOrigin(Origin streamOrigin, LogEntry first) throws ArchiveException {
+    // An equal entry at lastIndex is proof. Without epoch ids, a new index range may be a restore.
+    if (origin != null
+        && first.getIndex() > lastIndex
+        && !origin.hasSameLog(streamOrigin)
+        && (origin.hasOtherLog(streamOrigin)
+            || first.getPreviousIndex() - lastIndex >= IndexRanges.MIN_GAP)) {
+      throw createDivergence(
+          "continues at index %d in another log than that of index %d"
+              .formatted(first.getIndex(), lastIndex));
+    }
+    origin =
+        origin != null && streamOrigin.epochIds().isEmpty()
+            ? streamOrigin.withEpochIds(origin.epochIds())
+            : streamOrigin;
+    unverifiedOrigin = null;
+  }
+
+  private void verifyStream() throws IOException {
+    if (streamObsolete) {
+      throw createLossFailure();
+    }
+  }
+
+  private IOException createLossFailure() {
+    return new IOException(store.getLocation("") + " has lost its last segment");
+  }
+
+  private ArchiveException createConflict(long number) {
+    return new ArchiveException(
+        "another process has written %s; an archive can have only one writer"
+            .formatted(store.getLocation(Archive.getSegmentKey(number))));
+  }
+
+  private long convertToUptimeMillis(long timeNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(timeNanos - uptimeStartNanos);
   }
 
   private void startTimeline(LogEntry entry, boolean isRecovery) {

@@ -27,6 +27,21 @@ record Timeline(
     return firstIndex <= index && index <= lastIndex;
   }
 
+  /**
+   * {@code previous} is null for the first. One that pruning has cut to a base needs no segment.
+   */
+  boolean canFollow(@Nullable Timeline previous) {
+    long minSegment =
+        previous == null ? 1 : previous.firstSegment + (previous.isOnlyBase() ? 0 : 1);
+    return firstSegment >= minSegment
+        && firstIndex > Math.max(forkIndex, previous == null ? 0 : previous.lastIndex)
+        && lastIndex >= firstIndex;
+  }
+
+  private boolean isOnlyBase() {
+    return firstBase != null && firstIndex == lastIndex;
+  }
+
   Timeline withEnd(long index, long entryMillis) {
     return new Timeline(
         firstSegment, forkIndex, firstIndex, index, firstEntryMillis, entryMillis, firstBase);
@@ -37,10 +52,10 @@ record Timeline(
         firstSegment, forkIndex, firstIndex, lastIndex, firstEntryMillis, lastEntryMillis, base);
   }
 
-  /** Returns the part from {@code base} on. */
-  Timeline dropBefore(BaseId base) {
+  /** Returns the part from {@code base} on. {@code lastSegment} is this timeline's. */
+  Timeline dropBefore(BaseId base, long lastSegment) {
     return new Timeline(
-        Math.max(firstSegment, base.segment()),
+        Math.max(firstSegment, Math.min(base.segment(), lastSegment)),
         NO_FORK,
         base.index(),
         lastIndex,

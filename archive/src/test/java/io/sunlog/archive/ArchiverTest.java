@@ -212,9 +212,7 @@ final class ArchiverTest {
           }
         };
 
-    assertThatThrownBy(
-            new FeedFollower(source, new SegmentWriter(archive, header), Duration.ZERO)
-                ::followStream)
+    assertThatThrownBy(new FeedFollower(source, new SegmentWriter(archive, header))::followStream)
         .isInstanceOf(EOFException.class);
 
     ArchiveReader reader = ArchiveReader.open(store);

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 
 /** A cluster of one embedded replica of {@link ListMachine}. */
@@ -25,7 +26,7 @@ final class EmbeddedReplica implements AutoCloseable {
     this(createConfiguration(clusterId, parent));
   }
 
-  private EmbeddedReplica(NodeConfiguration configuration) throws IOException {
+  EmbeddedReplica(NodeConfiguration configuration) throws IOException {
     this.configuration = configuration;
     SunlogNode.permitBootstrap(configuration);
     node = SunlogNode.start(configuration, ListMachine.FACTORY);
@@ -69,12 +70,13 @@ final class EmbeddedReplica implements AutoCloseable {
    * thread.
    */
   void archiveFeed(SegmentWriter writer, long index) throws IOException {
-    writer.verifyOrigin(new Origin(configuration.clusterId(), "list", configuration.membership()));
+    writer.verifyOrigin(
+        new Origin(configuration.clusterId(), "list", configuration.membership(), List.of()));
     Conditions.waitUntil(() -> node.getLastFeedIndex() >= index);
     while (writer.getLastIndex() < index) {
       writer.addRecord(node.readFeed(writer.getLastIndex() + 1, 1, 1 << 20).records().getFirst());
     }
-    writer.markComplete(System.currentTimeMillis());
+    writer.markComplete(System.currentTimeMillis(), System.nanoTime());
     writer.writeSegment();
   }
 

@@ -41,6 +41,21 @@ final class ServerCluster implements AutoCloseable {
     }
   }
 
+  /** Uses the data directories a-1 to a-3 under {@code parent}, whose log has no id of its own. */
+  static ServerCluster openDirectories(String clusterId, Path parent) throws IOException {
+    ServerCluster cluster = new ServerCluster(clusterId, 3, parent);
+    for (int replica = 0; replica < 3; replica++) {
+      String id = "a-" + (replica + 1);
+      NodeBuilder builder = new NodeBuilder(clusterId, id, parent.resolve(id));
+      for (int peer = 0; peer < 3; peer++) {
+        builder.addReplica(
+            "a-" + (peer + 1), "a", "127.0.0.1", cluster.addresses.get(peer).getPort());
+      }
+      cluster.configurations[replica] = builder.buildConfiguration();
+    }
+    return cluster;
+  }
+
   NodeConfiguration getConfiguration(int replica) {
     return configurations[replica];
   }

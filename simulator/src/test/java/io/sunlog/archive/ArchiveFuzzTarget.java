@@ -14,7 +14,6 @@ import io.sunlog.node.archive.ChunkHash;
 import io.sunlog.simulator.fuzz.FuzzTarget;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,7 +35,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 public final class ArchiveFuzzTarget implements FuzzTarget {
   private static final String LOCATION = "memory/";
   private static final Origin ORIGIN =
-      new Origin("cluster", "machine", new Membership(List.of(new Membership.Member("a-1", "a"))));
+      new Origin(
+          "cluster",
+          "machine",
+          new Membership(List.of(new Membership.Member("a-1", "a"))),
+          List.of(1L));
   private static final long RECOVERY_INDEX = 1L << 51;
 
   private final MemoryStore original = new MemoryStore(new ConcurrentSkipListMap<>());
@@ -112,7 +115,8 @@ public final class ArchiveFuzzTarget implements FuzzTarget {
     List<byte[]> contents = new ArrayList<>();
     for (String key : keys) {
       contents.add(
-          ObjectCodec.decodeObject(original.readObject(key), key, DataInputStream::readAllBytes));
+          ObjectCodec.decodeObject(
+              original.readObject(key), key, (input, _) -> input.readAllBytes()));
     }
     contents.add(original.readObject(Archive.HEAD));
     contents.add(encodeBase(RECOVERY_INDEX));
@@ -179,7 +183,7 @@ public final class ArchiveFuzzTarget implements FuzzTarget {
         writer.addRecord(createRecord(Long.MAX_VALUE, 5000, new Payload.NoOp(0)));
         writeBase(store, writer, stream);
       } else {
-        new FeedFollower(new FixedSource(stream), writer, Duration.ZERO).followStream();
+        new FeedFollower(new FixedSource(stream), writer).followStream();
       }
       return true;
     } catch (IOException refusal) {

@@ -3,11 +3,14 @@ package io.sunlog.archive.store;
 import io.sunlog.node.StableApi;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +20,15 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects under one prefix of a bucket. The server must honor {@code If-None-Match}. */
 public final class S3Store implements ObjectStore {
@@ -34,6 +42,9 @@ public final class S3Store implements ObjectStore {
 
   private final S3Client client;
   private final String bucket;
+
+  /** Whether the SDK adds no checksum of its own. A bucket with Object Lock requires one. */
+  private final boolean sendsMd5;
 
   /** Empty, or with a slash at its end. */
   private final String prefix;
@@ -51,13 +62,14 @@ public final class S3Store implements ObjectStore {
     } catch (SdkException e) {
       throw new IOException("cannot open " + url + ": " + e.getMessage(), e);
     }
+    sendsMd5 = client.serviceClientConfiguration().endpointOverride().isPresent();
   }
 
   /**
    * Returns a builder that finds its credentials and region as the AWS SDK does.
    *
-   * @param endpoint a server other than Amazon's. It gets path-style requests, for the region
-   *     {@code $AWS_REGION} or us-east-1
+   * @param endpoint a server other than Amazon's. It gets path-style requests, for the region of
+   *     {@code $AWS_REGION} or the profile, or else us-east-1
    */
   public static S3ClientBuilder createClientBuilder(@Nullable URI endpoint) {
     S3ClientBuilder builder =
@@ -75,8 +87,18 @@ public final class S3Store implements ObjectStore {
             // Some servers misread the trailer in which the SDK would send a checksum.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .serviceConfiguration(options -> options.chunkedEncodingEnabled(false))
-            .region(
-                Region.of(Objects.requireNonNullElse(System.getenv("AWS_REGION"), "us-east-1")));
+            .region(findConfiguredRegion());
+  }
+
+  /** Unlike the SDK's default, this does not ask EC2's metadata service. */
+  private static Region findConfiguredRegion() {
+    try {
+      return new AwsRegionProviderChain(
+              new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
+          .getRegion();
+    } catch (SdkException notConfigured) {
+      return Region.US_EAST_1;
+    }
   }
 
   /** Opens {@code url} with the client of {@link #createClientBuilder}. */
@@ -154,18 +176,52 @@ public final class S3Store implements ObjectStore {
     }
   }
 
+  /**
+   * The SDK ends an attempt by an interrupt and a close. Neither ends a platform thread's blocked
+   * TLS write, whose lock the close needs, but a virtual thread's interrupt closes its socket.
+   */
   private boolean writeObject(String key, byte[] content, boolean replaces) throws IOException {
+    FutureTask<Boolean> upload = new FutureTask<>(() -> putObject(key, content, replaces));
+    Thread.ofVirtual().name("sunlog-archive-upload").start(upload);
     try {
-      client.putObject(
-          request -> request.bucket(bucket).key(prefix + key).ifNoneMatch(replaces ? null : "*"),
-          RequestBody.fromBytes(content));
-      return true;
+      return upload.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      throw new IllegalStateException(e.getCause());
+    } catch (InterruptedException e) {
+      upload.cancel(/* mayInterruptIfRunning= */ true);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the write of " + getLocation(key) + " was interrupted");
+    }
+  }
+
+  private boolean putObject(String key, byte[] content, boolean replaces) throws IOException {
+    PutObjectResponse response;
+    try {
+      response =
+          client.putObject(
+              request ->
+                  request
+                      .bucket(bucket)
+                      .key(prefix + key)
+                      .ifNoneMatch(replaces ? null : "*")
+                      .contentMD5(sendsMd5 ? Md5Utils.md5AsBase64(content) : null),
+              RequestBody.fromBytes(content));
     } catch (SdkException | UncheckedIOException e) {
       if (e instanceof S3Exception refusal && refusal.statusCode() == PRECONDITION_FAILED) {
         return false;
       }
       throw createFailure("write", key, e);
     }
+    // The SDK does not read the body, which can be an error document or a proxy's page.
+    if (response.eTag() == null && !Arrays.equals(readObject(key), content)) {
+      throw new IOException(
+          "cannot write %s: the response has the status %d, but no ETag, and the object is not stored"
+              .formatted(getLocation(key), response.sdkHttpResponse().statusCode()));
+    }
+    return true;
   }
 
   private IOException createFailure(String operation, String key, Exception cause) {

@@ -36,7 +36,7 @@ final class ArchiveMetrics implements AutoCloseable {
     Labels labels = Labels.of("cluster_id", clusterId);
     addGauge(
         "sunlog_archive_age_seconds",
-        "The archive has every write that was acknowledged before this age.",
+        "The archive can restore every write that was acknowledged before this age.",
         labels,
         () -> archiver.getStatus().age().toMillis() / 1000.0);
     addGauge(
@@ -46,9 +46,14 @@ final class ArchiveMetrics implements AutoCloseable {
         () -> (double) archiver.getStatus().lastIndex());
     addGauge(
         "sunlog_archive_base_overdue",
-        "1 while the latest entries have no base, or theirs is older than --base-interval.",
+        "1 while the latest entries have no intact base, or theirs is older than --base-interval.",
         labels,
         () -> archiver.getStatus().baseDue() ? 1 : 0);
+    addGauge(
+        "sunlog_archive_damaged",
+        "1 while the writer knows of a missing or damaged object.",
+        labels,
+        () -> archiver.isDamaged() ? 1 : 0);
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.sunlog.node.archive;
 
 import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.core.model.log.Epoch;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
+import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.node.BackupFormat;
 import io.sunlog.node.CapturedState;
 import io.sunlog.node.FeedPage;
@@ -19,11 +22,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** Writes a running replica's {@link ArchiveStreams}. Its methods block, and are thread-safe. */
 public final class ArchiveSender {
@@ -49,7 +54,10 @@ public final class ArchiveSender {
     this.node = node;
     origin =
         new Origin(
-            configuration.clusterId(), factory.getStateMachineName(), configuration.membership());
+            configuration.clusterId(),
+            factory.getStateMachineName(),
+            configuration.membership(),
+            List.of());
   }
 
   /**
@@ -116,8 +124,26 @@ public final class ArchiveSender {
 
   private DataOutputStream startStream(OutputStream destination) throws IOException {
     var output = new DataOutputStream(new BufferedOutputStream(destination, BUFFER_BYTES));
-    origin.writeTo(output);
+    origin.withEpochIds(waitForEpochIds()).writeTo(output);
     return output;
+  }
+
+  /** Returns {@link Origin#epochIds}, once an election has started this replica's epoch. */
+  private List<Long> waitForEpochIds() throws FeedUnavailableException {
+    for (long startNanos = System.nanoTime();
+        System.nanoTime() - startNanos < SYNC_TIMEOUT.toNanos();
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS)) {
+      ReplicaStatus status = node.getStatus();
+      Message.Heartbeat heartbeat = status.peers().get(status.self()).heartbeat();
+      Epoch epoch = heartbeat == null ? Epoch.NONE : heartbeat.epoch();
+      if (epoch.isAnonymous()) {
+        return List.of();
+      }
+      if (!epoch.isNone() && (epoch.term() > 0 || status.ready())) {
+        return Stream.concat(Stream.of(epoch.id()), epoch.ancestorIds().stream()).toList();
+      }
+    }
+    throw new FeedUnavailableException("the replica has not joined a cluster");
   }
 
   /** Returns the index of {@code barrier} once the feed has reached it, and -1 until then. */

@@ -1,11 +1,15 @@
 package io.sunlog.node.archive;
 
+import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.node.BackupFormat;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +20,35 @@ public final class ArchiveStreams {
   public static final int MAX_CHUNK_BYTES = 2 << 20;
 
   private static final int MAGIC = 0x534c4153;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private ArchiveStreams() {}
 
-  /** The owner of the data, and the replicas that its entries name. */
-  public record Origin(String clusterId, String stateMachineName, Membership membership) {
+  /**
+   * The owner of the data, and the replicas that its entries name.
+   *
+   * @param epochIds the ids of the log's {@link Epoch} and its ancestors. A recovery keeps them,
+   *     and a restore does not. Empty if they are unknown, as in format 1
+   */
+  public record Origin(
+      String clusterId, String stateMachineName, Membership membership, List<Long> epochIds) {
     /** Ignores the membership, whose regions an operator can rename. */
     public boolean hasSameOwner(Origin other) {
       return clusterId.equals(other.clusterId) && stateMachineName.equals(other.stateMachineName);
+    }
+
+    /** Returns whether both are known to descend from one bootstrap. */
+    public boolean hasSameLog(Origin other) {
+      return !Collections.disjoint(epochIds, other.epochIds);
+    }
+
+    /** Returns whether both are known to descend from different bootstraps. */
+    public boolean hasOtherLog(Origin other) {
+      return !epochIds.isEmpty() && !other.epochIds.isEmpty() && !hasSameLog(other);
+    }
+
+    public Origin withEpochIds(List<Long> ids) {
+      return new Origin(clusterId, stateMachineName, membership, ids);
     }
 
     public void writeTo(DataOutputStream output) throws IOException {
@@ -33,17 +57,34 @@ public final class ArchiveStreams {
       output.writeUTF(clusterId);
       output.writeUTF(stateMachineName);
       BackupFormat.writeMembership(output, membership);
+      output.writeByte(epochIds.size());
+      for (long id : epochIds) {
+        output.writeLong(id);
+      }
     }
 
     public static Origin readFrom(DataInputStream input) throws IOException {
-      if (input.readInt() != MAGIC || input.readInt() != VERSION) {
-        throw new IOException("the data is from a release without archive format " + VERSION);
+      int version = input.readInt() == MAGIC ? input.readInt() : 0;
+      if (version < 1 || version > VERSION) {
+        throw new IOException("the data is from a release without archive format 1 to " + VERSION);
       }
       try {
-        return new Origin(input.readUTF(), input.readUTF(), BackupFormat.readMembership(input));
+        return new Origin(
+            input.readUTF(),
+            input.readUTF(),
+            BackupFormat.readMembership(input),
+            version == 1 ? List.of() : readEpochIds(input));
       } catch (IllegalArgumentException malformed) {
         throw new IOException("the membership is malformed: " + malformed.getMessage(), malformed);
       }
+    }
+
+    private static List<Long> readEpochIds(DataInputStream input) throws IOException {
+      List<Long> ids = new ArrayList<>();
+      for (int remaining = input.readUnsignedByte(); remaining > 0; remaining--) {
+        ids.add(input.readLong());
+      }
+      return List.copyOf(ids);
     }
   }
 

@@ -1,0 +1,200 @@
+package io.sunlog.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The index of a time, while or after a clock was wrong (WRONG-327). */
+@Timeout(120)
+final class TimeSearchTest {
+  private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+
+  private final ScriptedArchive run = new ScriptedArchive(null);
+  private final ScriptedCluster cluster = run.cluster;
+
+  TimeSearchTest() throws Exception {}
+
+  @ParameterizedTest
+  @CsvSource({
+    "31536000, true, false",
+    "31536000, false, false",
+    "31536000, true, true",
+    "100, true, false",
+    "1000, false, false",
+    "-100, true, false",
+    "-2678400, false, false"
+  })
+  void timesBeforeAndAfterAWrongLeaderClockAreExact(
+      long errorSeconds, boolean writerRuns, boolean allClocksAreWrong) throws Exception {
+    Map<Instant, Long> indexes = appendCommands(5, writerRuns);
+    setErrors(1000 * errorSeconds, allClocksAreWrong);
+    appendCommands(2, writerRuns);
+    setErrors(0, true);
+    indexes.putAll(appendCommands(30, writerRuns));
+    appendCommands(1, true);
+
+    verifyIndexes(indexes);
+  }
+
+  @Test
+  void timeThatAFastClockShowedEarlierIsThatOfTheRightClock() throws Exception {
+    setErrors(100_000, false);
+    appendCommands(30, true);
+    setErrors(0, false);
+    appendCommands(1, true);
+    Map<Instant, Long> indexes = appendCommands(10, true);
+    appendCommands(1, true);
+
+    verifyIndexes(indexes);
+  }
+
+  @Test
+  void timeWhileTheLeaderClockWasFastIsRefused() throws Exception {
+    appendCommands(2, true);
+    setErrors(YEAR_MILLIS, false);
+    Instant time = appendCommands(5, true).keySet().iterator().next();
+    assertThatThrownBy(() -> run.openReader().findIndex(time))
+        .hasMessageContaining("the leader's clock was ahead");
+
+    setErrors(0, false);
+    appendCommands(2, true);
+    assertThatThrownBy(() -> run.openReader().findIndex(time))
+        .hasMessageContaining("the leader's clock was ahead");
+  }
+
+  @Test
+  void logTimeDatesTheEntriesOfASlowLeaderClockUnlessItOmitsAnOutage() throws Exception {
+    appendCommands(2, true);
+    setErrors(-YEAR_MILLIS, false);
+    Map<Instant, Long> indexes = appendCommands(5, true);
+    Instant outageTime = Instant.ofEpochMilli(cluster.nowMillis + 60_000);
+    cluster.advanceTime(Duration.ofMinutes(2));
+    cluster.outageMillis += Duration.ofMinutes(2).toMillis();
+    appendCommands(20, true);
+
+    verifyIndexes(indexes);
+    assertThatThrownBy(() -> run.openReader().findIndex(outageTime))
+        .hasMessageContaining("the leader's clock was behind");
+  }
+
+  @Test
+  void timeThatAFastClockShowedWhileTheWriterWasDownIsRefused() throws Exception {
+    appendCommands(1, true);
+    setErrors(100_000, false);
+    appendCommands(30, false);
+    setErrors(0, false);
+    Map<Instant, Long> indexes = appendCommands(10, false);
+    appendCommands(1, true);
+
+    for (Instant time : indexes.keySet()) {
+      assertThatThrownBy(() -> run.openReader().findIndex(time))
+          .hasMessageContaining("the leader's clock was ahead");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void wrongClockOfTheSourceOrTheWriterChangesNoIndex(long sign) throws Exception {
+    cluster.sourceErrorMillis = sign * YEAR_MILLIS;
+    Map<Instant, Long> indexes = appendCommands(5, true);
+    cluster.sourceErrorMillis = 0;
+    run.writerErrorMillis = sign * YEAR_MILLIS;
+    indexes.putAll(appendCommands(5, true));
+    appendCommands(1, true);
+
+    verifyIndexes(indexes);
+  }
+
+  @Test
+  void timeInAnOutageHasTheLastIndexBeforeIt() throws Exception {
+    long index = run.archiveCommand();
+    Instant time = Instant.ofEpochMilli(cluster.nowMillis + 60_000);
+    cluster.advanceTime(Duration.ofMinutes(2));
+    cluster.outageMillis += Duration.ofMinutes(2).toMillis();
+    appendCommands(20, true);
+
+    assertThat(run.openReader().findIndex(time)).isEqualTo(index);
+  }
+
+  @Test
+  void futureEntryCostsNoScanAndNoTimeAfterItIsPruned() throws Exception {
+    setErrors(YEAR_MILLIS, false);
+    appendCommands(1, true);
+    setErrors(0, false);
+    appendCommands(300, true);
+    Map<Instant, Long> indexes = appendCommands(1, true);
+    AtomicInteger readCount = new AtomicInteger();
+    run.store.readListener = _ -> readCount.incrementAndGet();
+    verifyIndexes(indexes);
+    assertThat(readCount.get()).isLessThan(150);
+
+    run.retention = Duration.ofMinutes(1);
+    run.restartWriter();
+    run.runWriter(Duration.ofMinutes(3));
+    indexes = appendCommands(3, true);
+    appendCommands(1, true);
+    verifyIndexes(indexes);
+    assertThatThrownBy(
+            () -> run.openReader().findIndex(Instant.ofEpochMilli(cluster.nowMillis + 1)))
+        .hasMessageContaining("cannot restore the time");
+  }
+
+  /** OTHER-388. */
+  @Test
+  void listedTimesAreAccepted() throws Exception {
+    run.archiveCommand();
+    run.appendCommand();
+    run.appendCommand();
+    cluster.expireFeed();
+    run.runSteps();
+    cluster.sourceErrorMillis = -2000;
+    run.archiveCommand();
+
+    ArchiveReader reader = run.openReader();
+    assertThat(reader.listRanges()).hasSize(2);
+    for (ArchiveReader.Range range : reader.listRanges()) {
+      assertThat(reader.findIndex(range.firstTime())).isEqualTo(range.firstIndex());
+      assertThat(reader.findIndex(range.lastTime())).isEqualTo(range.lastIndex());
+    }
+  }
+
+  private void setErrors(long errorMillis, boolean onAllClocks) {
+    cluster.leaderErrorMillis = errorMillis;
+    if (onAllClocks) {
+      cluster.sourceErrorMillis = errorMillis;
+      run.writerErrorMillis = errorMillis;
+    }
+  }
+
+  /** Returns a real time after each command, and the command's index. */
+  private Map<Instant, Long> appendCommands(int count, boolean writerRuns) throws IOException {
+    Map<Instant, Long> indexes = new LinkedHashMap<>();
+    for (int slot = 0; slot < count; slot++) {
+      cluster.advanceTime(Duration.ofSeconds(6));
+      long index = run.appendCommand();
+      indexes.put(Instant.ofEpochMilli(cluster.nowMillis + 500), index);
+      if (writerRuns) {
+        run.followFeed();
+      }
+    }
+    return indexes;
+  }
+
+  private void verifyIndexes(Map<Instant, Long> indexes) throws IOException {
+    ArchiveReader reader = run.openReader();
+    for (var expected : indexes.entrySet()) {
+      assertThat(reader.findIndex(expected.getKey())).isEqualTo(expected.getValue());
+    }
+  }
+}
