@@ -68,6 +68,11 @@ final class ClusterTracker {
     return isAmbiguous() && !wasAmbiguous;
   }
 
+  void removeEndpoint(Endpoint endpoint) {
+    reportedIds.remove(endpoint);
+    members.remove(endpoint);
+  }
+
   /** Returns why the client must not use {@code endpoint}, or null. */
   @Nullable String findMismatch(Endpoint endpoint) {
     if (isAmbiguous()) {

@@ -356,6 +356,18 @@ final class Dispatcher {
     }
   }
 
+  /** Gives each gateway whose endpoint is not in {@code endpoints} one of the new ones. */
+  void replaceEndpoints(List<Endpoint> endpoints) {
+    Queue<Endpoint> added = new ArrayDeque<>(endpoints);
+    gateways.forEach(gateway -> added.remove(gateway.endpoint));
+    for (Gateway gateway : gateways) {
+      if (!closed && !endpoints.contains(gateway.endpoint)) {
+        clusterTracker.removeEndpoint(gateway.endpoint);
+        gateway.replaceEndpoint(added.remove());
+      }
+    }
+  }
+
   /** Ranks the gateways again, and sends the calls that had none. */
   void updateRoutes() {
     router.updateRanking();

@@ -38,7 +38,9 @@ final class Gateway {
   /** Above the interval of a busy link's probes, so that a fast upload opens no connection. */
   private static final long UPLOAD_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(120);
 
-  final Endpoint endpoint;
+  /** Any thread may read it. */
+  volatile Endpoint endpoint;
+
   final GatewayHealth health = new GatewayHealth();
   private final RefusalWindow refusalWindow = new RefusalWindow();
   private final BacklogWindow backlogWindow = new BacklogWindow();
@@ -189,6 +191,15 @@ final class Gateway {
       linkReplacer.checkLinks(links, nowNanos);
       unscannedNanos = 0;
     }
+  }
+
+  /** Retries the attempts at the present address, and connects to {@code replacement}. */
+  void replaceEndpoint(Endpoint replacement) {
+    forEachLink(link -> link.onFailure("the replica has moved to " + replacement));
+    linkReplacer.close();
+    closeUploadProbe();
+    endpoint = replacement;
+    dispatcher.updateRoutes();
   }
 
   /** Moves the attempts of the link at {@code index} to {@code replacement}. */

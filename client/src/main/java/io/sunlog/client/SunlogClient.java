@@ -199,6 +199,25 @@ public final class SunlogClient implements AutoCloseable {
     return dispatcher.getGateways().stream().map(gateway -> gateway.endpoint).toList();
   }
 
+  /**
+   * Replaces the endpoints of replicas that have moved, in the background. The others keep their
+   * connections. It needs a gRPC transport.
+   *
+   * @throws IllegalArgumentException if the number of endpoints would change
+   */
+  public void replaceEndpoints(List<String> addresses) {
+    if (transport == Transport.HTTP) {
+      throw new IllegalStateException("replacing endpoints needs the transport STREAM or GRPC");
+    }
+    List<Endpoint> endpoints = new ClientOptions(addresses).getEndpoints();
+    if (endpoints.size() != getEndpoints().size()) {
+      throw new IllegalArgumentException(
+          "the number of endpoints cannot change from %d to %d without a restart"
+              .formatted(getEndpoints().size(), endpoints.size()));
+    }
+    loop.execute(() -> dispatcher.replaceEndpoints(endpoints));
+  }
+
   /** Returns the replicas that answer probes: the ready ones first, then by round trip. */
   public List<ReplicaView> getReachableReplicas() {
     return dispatcher.getRouter().getViews();

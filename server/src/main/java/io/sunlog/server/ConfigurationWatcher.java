@@ -87,7 +87,7 @@ final class ConfigurationWatcher implements AutoCloseable {
     executor.shutdown();
   }
 
-  private static void watchFiles(
+  static void watchFiles(
       ScheduledExecutorService executor, String description, List<Path> files, Reloader reloader) {
     executor.scheduleWithFixedDelay(
         new Watch(description, files, reloader), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

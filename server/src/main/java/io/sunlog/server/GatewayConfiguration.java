@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicas the replicas' gRPC addresses
  * @param credentials the gateway's own, for the replicas; null without {@code security}
+ * @param file the source of this configuration, from which {@code replicas} is reloaded
  */
 public record GatewayConfiguration(
     String clusterId,
@@ -26,9 +27,22 @@ public record GatewayConfiguration(
     InetSocketAddress httpAddress,
     ClientSecurity security,
     List<String> replicas,
-    @Nullable Credentials credentials) {
+    @Nullable Credentials credentials,
+    @Nullable Path file) {
   private static final int MAX_ID_LENGTH = 128;
   private static final String TOKEN_KEY = "token_file";
+
+  /** Creates a configuration without a file. */
+  public GatewayConfiguration(
+      String clusterId,
+      String gatewayId,
+      InetSocketAddress grpcAddress,
+      InetSocketAddress httpAddress,
+      ClientSecurity security,
+      List<String> replicas,
+      @Nullable Credentials credentials) {
+    this(clusterId, gatewayId, grpcAddress, httpAddress, security, replicas, credentials, null);
+  }
 
   /**
    * Reads a YAML or JSON file, and the credentials that it names.
@@ -51,13 +65,7 @@ public record GatewayConfiguration(
         root.getValue("cluster_id").asString(NodeConfiguration.MAX_CLUSTER_ID_LENGTH);
     String gatewayId = root.getValue("gateway_id").asString(MAX_ID_LENGTH);
     YamlValue listen = root.getValue("listen").allowKeys("grpc", "http");
-    List<String> replicas =
-        root.getValue("replicas").asList().stream()
-            .map(address -> Addresses.formatAddress(Addresses.parseAddress(address)))
-            .toList();
-    if (replicas.isEmpty()) {
-      throw root.getValue("replicas").createError("expected at least one gRPC address");
-    }
+    List<String> replicas = readReplicas(root);
     YamlValue securityValue = root.findValue("security").orElse(null);
     YamlValue tokenValue = root.findValue(TOKEN_KEY).orElse(null);
     if (securityValue == null && tokenValue != null) {
@@ -87,7 +95,19 @@ public record GatewayConfiguration(
             ? null
             : Credentials.readFiles(
                 tls.getFiles().caFile(),
-                ServerConfiguration.resolveReadableFile(file, root.getValue(TOKEN_KEY))));
+                ServerConfiguration.resolveReadableFile(file, root.getValue(TOKEN_KEY))),
+        file);
+  }
+
+  static List<String> readReplicas(YamlValue root) {
+    List<String> replicas =
+        root.getValue("replicas").asList().stream()
+            .map(address -> Addresses.formatAddress(Addresses.parseAddress(address)))
+            .toList();
+    if (replicas.isEmpty()) {
+      throw root.getValue("replicas").createError("expected at least one gRPC address");
+    }
+    return replicas;
   }
 
   ClientOptions createClientOptions() {

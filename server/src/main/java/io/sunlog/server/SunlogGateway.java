@@ -14,10 +14,13 @@ import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.network.DescriptorBudget;
 import io.sunlog.server.security.ClientSecurity;
 import io.sunlog.server.translation.Responses;
+import io.sunlog.yaml.YamlValue;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -47,6 +50,7 @@ public final class SunlogGateway implements AutoCloseable {
   private final GatewayService service;
   private final GrpcServer grpc;
   private final HttpServer http;
+  private List<String> replicas;
 
   /** Listens, and connects to the replicas in the background. */
   public SunlogGateway(GatewayConfiguration configuration) throws IOException {
@@ -71,6 +75,12 @@ public final class SunlogGateway implements AutoCloseable {
               configuration.createClientOptions().setTimeout(REQUEST_TIMEOUT),
               network);
       stopActions.push(service::close);
+      replicas = configuration.replicas();
+      Path file = configuration.file();
+      if (file != null) {
+        ConfigurationWatcher.watchFiles(
+            background, "the replicas' addresses", List.of(file), () -> reloadReplicas(file));
+      }
       Map<String, HttpResource> resources =
           Map.of(
               "/livez",
@@ -126,6 +136,14 @@ public final class SunlogGateway implements AutoCloseable {
     while (!stopActions.isEmpty()) {
       stopActions.pop().run();
     }
+  }
+
+  private boolean reloadReplicas(Path file) throws IOException {
+    List<String> addresses = GatewayConfiguration.readReplicas(YamlValue.read(file));
+    boolean changed = !addresses.equals(replicas);
+    service.replaceReplicas(addresses);
+    replicas = addresses;
+    return changed;
   }
 
   /** Concurrent requests share one scrape, which bounds the queue of {@code executor}. */

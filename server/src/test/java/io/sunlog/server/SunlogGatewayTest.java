@@ -271,6 +271,32 @@ class SunlogGatewayTest {
   }
 
   @Test
+  void gatewayReloadsTheAddressOfAMovedReplica() throws Exception {
+    startCluster(1, 0);
+    List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(3);
+    List<String> texts = addresses.stream().map(Addresses::formatAddress).toList();
+    String document =
+        """
+        cluster_id: test
+        gateway_id: a-gateway-1
+        listen: {grpc: "%s", http: "%s"}
+        replicas: ["%s"]
+        """
+            .formatted(texts.get(0), texts.get(1), texts.get(2));
+    Path file = Files.writeString(directory.resolve("gateway.yaml"), document);
+    resources.push(new SunlogGateway(GatewayConfiguration.load(file, /* insecure= */ false)));
+
+    Files.writeString(file, document.replace(texts.get(2), replicaAddresses.getFirst()));
+
+    try (RawHttpClient http = new RawHttpClient(addresses.get(1))) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> http.sendGet("/readyz").status() == 200);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> http.sendGet("/v1/events").status() == 200);
+    }
+  }
+
+  @Test
   void gatewayRefusesALargeReadItself() throws Exception {
     startCluster(1, 1);
 

@@ -180,6 +180,12 @@ public final class GatewayService
     recordOutcome(Outcome.OUTCOME_UNKNOWN);
   }
 
+  /** See {@link SunlogClient#replaceEndpoints}. */
+  public void replaceReplicas(List<String> addresses) {
+    client.replaceEndpoints(addresses);
+    clientsByLoop.values().forEach(each -> each.replaceEndpoints(addresses));
+  }
+
   public void startDrain() {
     draining = true;
   }
