@@ -30,6 +30,7 @@ import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
 import io.sunlog.node.storage.RuntimeDirectory;
+import io.sunlog.node.storage.SnapshotPin;
 import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.node.storage.Storage;
@@ -50,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -145,8 +147,10 @@ final class RunningNode implements SunlogNode {
             configuration.feedRetention(), directory::getTotalSpace, directory::getUsableSpace);
     String stateMachineName = StateMachineGuard.getValidName(factory);
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
+    AtomicLong spilledBytes = new AtomicLong();
     StateLoader loader =
-        new StateLoader(factory, configuration.limits(), SpillFiles.inDataDirectory(fileSystem));
+        new StateLoader(
+            factory, configuration.limits(), SpillFiles.inDataDirectory(fileSystem, spilledBytes));
     var guard =
         new StateMachineGuard(
             "data directory " + fileSystem.getPath(""),
@@ -161,6 +165,7 @@ final class RunningNode implements SunlogNode {
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
             guard.wrapReader(loader));
     storage.setFeedSizeLimit(feedSizeLimit);
+    storage.setSpilledBytes(spilledBytes::get);
     if (factory instanceof FeedKeySource keySource) {
       storage.setFeedKeySource(keySource);
     }
@@ -327,11 +332,14 @@ final class RunningNode implements SunlogNode {
         new Request.ReadBarrier(),
         barrier -> {
           if (barrier instanceof Outcome.Answered) {
-            Runnable unpin = storage.pinSnapshotData();
+            SnapshotPin pin = storage.pinSnapshotData();
             loop.captureSnapshot(
-                (position, content) ->
-                    captured.complete(
-                        new CapturedState(position, new PinnedSnapshot(content, unpin))));
+                (position, content) -> {
+                  PinnedSnapshot pinned = new PinnedSnapshot(content, pin);
+                  if (!captured.complete(new CapturedState(position, pinned))) {
+                    pinned.close(); // The caller has timed out.
+                  }
+                });
           } else {
             captured.completeExceptionally(new IOException(NOT_IN_SYNC));
           }
@@ -386,6 +394,9 @@ final class RunningNode implements SunlogNode {
       if (image.index() >= answer.index()) {
         return new Backup(clusterId, Instant.now(), image, stateMachineName);
       }
+      if (image.stateMachine() instanceof PinnedSnapshot pinned) {
+        pinned.close();
+      }
       // The gateway counts only a barrier that fails.
       getCounters().recordOutcome(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
     }
@@ -393,12 +404,12 @@ final class RunningNode implements SunlogNode {
   }
 
   private StateImage capturePinnedImage() {
-    Runnable unpin = storage.pinSnapshotData();
+    SnapshotPin pin = storage.pinSnapshotData();
     StateImage image = loop.captureStateMachine();
     if (image.stateMachine() instanceof PagedSnapshot) {
-      return image.withStateMachine(new PinnedSnapshot(image.stateMachine(), unpin));
+      return image.withStateMachine(new PinnedSnapshot(image.stateMachine(), pin));
     }
-    unpin.run();
+    pin.close();
     return image;
   }
 

@@ -210,7 +210,7 @@ public final class TrainingCluster {
       throw new UncheckedIOException(e);
     }
     return new DiskEvent.SnapshotSaved(
-        new SnapshotDescriptor(save.position(), output.size()), output.size());
+        new SnapshotDescriptor(save.position(), output.size()), output.size(), Long.MAX_VALUE);
   }
 
   private static long getBootId(int replica) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshotter {
   /**
    * A slow follower can keep the log back by this many intervals, or this many times the snapshot's
-   * size if that is more. It bounds the disk use, and lets a transfer of any size finish.
+   * size if that is more, unless the volume lacks the room. That lets a transfer of any size
+   * finish.
    */
   private static final int MAX_RETAINED_INTERVALS = 4;
 
@@ -149,7 +150,10 @@ public final class Snapshotter {
 
     Checkpoint latest = checkpoints.getLast();
     long sizeBytes = latest.snapshot().sizeBytes();
-    int oldestSlot = findCheckpoint(MAX_RETAINED_INTERVALS, MAX_RETAINED_INTERVALS * sizeBytes);
+    int oldestSlot =
+        Math.max(
+            findCheckpoint(MAX_RETAINED_INTERVALS, MAX_RETAINED_INTERVALS * sizeBytes),
+            findCheckpoint(1, saved.logLimitBytes()));
     long oldestIndex = oldestSlot < 0 ? 0 : checkpoints.get(oldestSlot).getIndex();
     checkpoints.subList(0, Math.max(0, oldestSlot)).clear();
     deleteOldSnapshots(transferIndexes.stream().filter(index -> index >= oldestIndex));

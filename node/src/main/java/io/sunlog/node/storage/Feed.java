@@ -36,7 +36,7 @@ final class Feed implements Closeable {
   private static final int MIN_RETAINED_SEGMENT_COUNT = 8;
 
   /** The feed may exceed its size limit by this fraction while the cluster retains its records. */
-  private static final int SIZE_SLACK_DIVISOR = 8;
+  static final int SIZE_SLACK_DIVISOR = 8;
 
   /** Bounds the memory of the sparse indexes, about 85 KiB each, whatever the feed's size. */
   private static final int MAX_INDEXED_SEGMENT_COUNT = 160;

@@ -3,13 +3,11 @@ package io.sunlog.node.storage;
 import java.util.function.LongSupplier;
 
 /**
- * Derives the change feed's size limit from its volume. On a nearly full volume the feed stops
- * growing, because a full one stops the replica. It does not shrink, so other files cannot displace
- * the history. One thread uses it.
+ * Derives the change feed's size limit from its volume, and from what the {@link VolumeBudget}
+ * leaves. On a nearly full volume the feed stops growing, because a full one stops the replica. It
+ * does not shrink, so other files cannot displace the history. One thread uses it.
  */
 public final class FeedSizeLimit {
-  private static final double RESERVED_VOLUME_SHARE = 0.05;
-
   /** The feed may grow to this size even within the reserve. */
   private static final long GUARANTEED_BYTES = 2L << 30;
 
@@ -17,8 +15,7 @@ public final class FeedSizeLimit {
   private static final long HYSTERESIS_BYTES = 64 << 20;
 
   private final FeedRetention retention;
-  private final LongSupplier volumeBytes;
-  private final LongSupplier availableBytes;
+  private final VolumeBudget volume;
 
   /** The feed's recent peak size while the reserve was free, or its size at the start. */
   private long frozenBytes = -1;
@@ -29,13 +26,12 @@ public final class FeedSizeLimit {
   public FeedSizeLimit(
       FeedRetention retention, LongSupplier volumeBytes, LongSupplier availableBytes) {
     this.retention = retention;
-    this.volumeBytes = volumeBytes;
-    this.availableBytes = availableBytes;
+    volume = new VolumeBudget(volumeBytes, availableBytes);
   }
 
   /** Returns the limit that applies while the volume has free space. */
   public long computeConfiguredLimit() {
-    long totalBytes = volumeBytes.getAsLong();
+    long totalBytes = volume.volumeBytes().getAsLong();
     return totalBytes <= 0
         ? retention.maxBytes()
         : Math.min(retention.maxBytes(), (long) (retention.volumeShare() * totalBytes));
@@ -46,13 +42,18 @@ public final class FeedSizeLimit {
     return reserveFree;
   }
 
-  /** Returns the limit for a feed that now has {@code feedBytes}. */
-  long computeLimit(long feedBytes) {
-    long limitBytes = computeConfiguredLimit();
-    double reservedBytes = RESERVED_VOLUME_SHARE * volumeBytes.getAsLong();
+  VolumeBudget getVolume() {
+    return volume;
+  }
+
+  /** Returns the limit for a feed that now has {@code feedBytes}, beside {@code usage}. */
+  long computeLimit(long feedBytes, VolumeBudget.Usage usage) {
+    long limitBytes = Math.min(computeConfiguredLimit(), volume.computeFeedLimit(usage));
+    double reservedBytes = VolumeBudget.RESERVED_SHARE * volume.volumeBytes().getAsLong();
     reserveFree =
         reservedBytes <= 0
-            || availableBytes.getAsLong() >= reservedBytes + (reserveFree ? 0 : HYSTERESIS_BYTES);
+            || volume.availableBytes().getAsLong()
+                >= reservedBytes + (reserveFree ? 0 : HYSTERESIS_BYTES);
     if (reserveFree || frozenBytes < 0) {
       frozenBytes = Math.clamp(frozenBytes, feedBytes, feedBytes + HYSTERESIS_BYTES);
     }

@@ -59,6 +59,7 @@ final class IncomingSnapshot implements Closeable {
   private int source;
   private long snapshotIndex;
   private long nextOffset;
+  private volatile long contentBytes;
 
   IncomingSnapshot(FileSystem fileSystem, LongSupplier fileNumbers) {
     this.fileSystem = fileSystem;
@@ -97,6 +98,7 @@ final class IncomingSnapshot implements Closeable {
       return List.of();
     }
     current.layout = layout;
+    contentBytes = layout.extents().stream().mapToLong(Extent::length).sum();
     ExtentMap shared = peer == source ? findSharedContent(layout) : new ExtentMap();
     source = peer;
     contentBySourceFile.clear();
@@ -145,6 +147,13 @@ final class IncomingSnapshot implements Closeable {
     if (snapshotIndex < index) {
       discardAll();
     }
+  }
+
+  /**
+   * Returns the size of the snapshot in transfer, or 0 if it is unknown. Any thread may call it.
+   */
+  long getContentBytes() {
+    return contentBytes;
   }
 
   Set<Long> getFileNumbers() {
@@ -270,6 +279,7 @@ final class IncomingSnapshot implements Closeable {
 
   private void discardAll() throws IOException {
     discardAttempt();
+    contentBytes = 0;
     contentBySourceFile.clear();
     for (long number : getFileNumbers()) {
       deleteFile(number);

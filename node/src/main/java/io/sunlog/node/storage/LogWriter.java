@@ -39,8 +39,10 @@ final class LogWriter implements Closeable {
   /** The segments before this one are obsolete, according to durable records. */
   private volatile long firstNeededSegment;
 
+  /** Only the maintenance thread changes it. */
+  private volatile long firstStoredSegment;
+
   // These fields belong to the maintenance thread.
-  private long firstStoredSegment;
   private Tail observedTail;
   private Tail syncedTail;
 
@@ -68,6 +70,11 @@ final class LogWriter implements Closeable {
 
   Tail getTail() {
     return tail;
+  }
+
+  /** Returns the size of the segments through the tail's. Any thread may call it. */
+  long estimateSizeBytes() {
+    return (tail.segment() - firstStoredSegment + 1) * allocator.getSegmentBytes();
   }
 
   LogPosition getLastPosition() {
@@ -147,7 +154,9 @@ final class LogWriter implements Closeable {
     if (firstStoredSegment >= firstNeededSegment) {
       return false;
     }
-    fileSystem.deleteFile(FileKind.LOG.getName(firstStoredSegment++));
+    long segment = firstStoredSegment;
+    fileSystem.deleteFile(FileKind.LOG.getName(segment));
+    firstStoredSegment = segment + 1;
     // Deletions that persisted out of order would look like a missing segment.
     fileSystem.syncDirectory();
     return true;

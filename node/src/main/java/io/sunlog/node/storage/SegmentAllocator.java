@@ -28,6 +28,10 @@ final class SegmentAllocator implements Closeable {
     this.lastSegment = lastSegment;
   }
 
+  int getSegmentBytes() {
+    return segmentBytes;
+  }
+
   /** Makes {@code segment} exist durably, and opens it. */
   FileSystem.File openSegment(long segment) throws IOException {
     fillSegment(segment, segmentBytes);

@@ -19,21 +19,22 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshots: manifests, and the data files that they share. A data file is durable before a
  * manifest names it, and is deleted only when no durable manifest does. Only {@link #readChunk},
- * {@link #requireFullVerification} and {@link #deleteUnusedManifests} may run concurrently with the
- * other methods.
+ * {@link #requireFullVerification}, {@link #deleteUnusedManifests}, {@link #getObsoleteFiles} and
+ * {@link #computeUsage} may run concurrently with the other methods.
  */
 final class SnapshotStore implements Closeable {
 
@@ -51,17 +52,22 @@ final class SnapshotStore implements Closeable {
   private final List<SnapshotManifest> replacedManifests = new ArrayList<>();
 
   private final Set<Long> damagedFileNumbers = ConcurrentHashMap.newKeySet();
-  private final AtomicInteger pinCount = new AtomicInteger();
+  private final ObsoleteDataFiles obsoleteFiles;
   private final ArrayDeque<SnapshotDataFile> scrubQueue = new ArrayDeque<>();
   private StoredParts storedParts = StoredParts.createEmpty();
   private final IncomingSnapshot incoming;
   private long lastFileNumber;
   private long scrubOffset;
+  private long lastWrittenBytes;
+
+  /** The data files of the snapshots that the last deletion has kept. */
+  private volatile long keptFileBytes;
 
   SnapshotStore(FileSystem fileSystem) throws IOException {
     this.fileSystem = fileSystem;
     List<Long> numbers = FileKind.SNAPSHOT_DATA.findNumbers(fileSystem.listFiles());
     lastFileNumber = numbers.isEmpty() ? 0 : numbers.getLast();
+    obsoleteFiles = new ObsoleteDataFiles(fileSystem);
     incoming = new IncomingSnapshot(fileSystem, () -> ++lastFileNumber);
   }
 
@@ -104,10 +110,23 @@ final class SnapshotStore implements Closeable {
     }
   }
 
-  /** Keeps every data file until the result runs. Any thread may call either. */
-  Runnable pinDataFiles() {
-    pinCount.incrementAndGet();
-    return pinCount::decrementAndGet;
+  ObsoleteDataFiles getObsoleteFiles() {
+    return obsoleteFiles;
+  }
+
+  /** The files of a save or a transfer in progress count as the next snapshot. */
+  VolumeBudget.Usage computeUsage(long spilledBytes, long logBytes) {
+    Map.Entry<Long, SnapshotContent> latest = snapshots.lastEntry();
+    long latestBytes = latest == null ? 0 : latest.getValue().getManifest().getContentBytes();
+    return new VolumeBudget.Usage(
+        keptFileBytes + obsoleteFiles.getPinnedBytes() + spilledBytes,
+        Math.max(latestBytes, incoming.getContentBytes()),
+        logBytes);
+  }
+
+  /** Returns the size of the data file that the last save has written. */
+  long getLastWrittenBytes() {
+    return lastWrittenBytes;
   }
 
   private SnapshotDescriptor openSnapshot(long index, boolean verifiesContent) throws IOException {
@@ -149,7 +168,9 @@ final class SnapshotStore implements Closeable {
     }
   }
 
-  DiskEvent.SnapshotSaved saveSnapshot(LogPosition position, Snapshot content) throws IOException {
+  /** {@code logLimitBytes} is only passed on. */
+  DiskEvent.SnapshotSaved saveSnapshot(LogPosition position, Snapshot content, long logLimitBytes)
+      throws IOException {
     long fileNumber = ++lastFileNumber;
     scrubSharedFiles();
     StoredParts saved;
@@ -158,6 +179,7 @@ final class SnapshotStore implements Closeable {
       saved =
           storedParts.writeNextSnapshot(
               file, fileNumber, position, content.getParts(), Set.copyOf(damagedFileNumbers));
+      lastWrittenBytes = file.getSize();
     }
     SnapshotContent stored = publishManifest(saved.getManifest());
     if (content instanceof PagedSnapshot paged) {
@@ -169,7 +191,7 @@ final class SnapshotStore implements Closeable {
       storedParts = saved;
     }
     return new DiskEvent.SnapshotSaved(
-        saved.getManifest().getDescriptor(), saved.getChangedBytes());
+        saved.getManifest().getDescriptor(), saved.getChangedBytes(), logLimitBytes);
   }
 
   /**
@@ -229,26 +251,15 @@ final class SnapshotStore implements Closeable {
 
   /** Deletes the manifests that are not available, and then the data files that none names. */
   void deleteUnusedFiles() throws IOException {
-    List<String> names = fileSystem.listFiles();
-    deleteUnusedManifests(names);
-    Set<Long> usedNumbers = new HashSet<>(storedParts.getManifest().getFiles().keySet());
-    snapshots
-        .values()
-        .forEach(content -> usedNumbers.addAll(content.getManifest().getFiles().keySet()));
-    replacedManifests.forEach(manifest -> usedNumbers.addAll(manifest.getFiles().keySet()));
+    deleteUnusedManifests(fileSystem.listFiles());
+    Map<Long, SnapshotDataFile> keptFiles = new HashMap<>(storedParts.getManifest().getFiles());
+    snapshots.values().forEach(content -> keptFiles.putAll(content.getManifest().getFiles()));
+    replacedManifests.forEach(manifest -> keptFiles.putAll(manifest.getFiles()));
+    Set<Long> usedNumbers = new HashSet<>(keptFiles.keySet());
     usedNumbers.addAll(incoming.getFileNumbers());
     damagedFileNumbers.retainAll(usedNumbers);
-    if (pinCount.get() > 0) {
-      return;
-    }
-    List<Long> unusedNumbers = FileKind.SNAPSHOT_DATA.findNumbers(names);
-    unusedNumbers.removeAll(usedNumbers);
-    if (!unusedNumbers.isEmpty()) {
-      fileSystem.syncDirectory();
-    }
-    for (long number : unusedNumbers) {
-      fileSystem.deleteFile(FileKind.SNAPSHOT_DATA.getName(number));
-    }
+    keptFileBytes = keptFiles.values().stream().mapToLong(SnapshotDataFile::getSizeBytes).sum();
+    obsoleteFiles.retainFiles(usedNumbers);
   }
 
   /** Deletes the manifests among {@code names} that are damaged or no longer available. */

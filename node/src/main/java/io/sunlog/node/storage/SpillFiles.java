@@ -19,10 +19,16 @@ public final class SpillFiles {
 
   /** Returns the source of a replica's files, which the next start of {@code directory} deletes. */
   public static Supplier<SpillFile> inDataDirectory(FileSystem directory) {
+    return inDataDirectory(directory, new AtomicLong());
+  }
+
+  /** Also keeps the sum of the files' sizes in {@code totalBytes}. */
+  public static Supplier<SpillFile> inDataDirectory(FileSystem directory, AtomicLong totalBytes) {
     AtomicLong lastNumber = new AtomicLong();
     return () ->
         new NamedFile(
             directory,
+            totalBytes,
             FileKind.SNAPSHOT.getName()
                 + "spill-"
                 + lastNumber.incrementAndGet()
@@ -38,9 +44,12 @@ public final class SpillFiles {
   private static final class NamedFile implements SpillFile {
     private final FileSystem directory;
     private final String name;
+    private final AtomicLong totalBytes;
+    private final AtomicLong sizeBytes = new AtomicLong();
     private volatile boolean exists;
 
-    NamedFile(FileSystem directory, String name) {
+    NamedFile(FileSystem directory, AtomicLong totalBytes, String name) {
+      this.totalBytes = totalBytes;
       this.directory = directory;
       this.name = name;
     }
@@ -49,6 +58,9 @@ public final class SpillFiles {
     public synchronized void writeBytes(ByteBuffer source, long position) throws IOException {
       try (FileSystem.File file = exists ? directory.openFile(name) : directory.createFile(name)) {
         exists = true;
+        long addedBytes = Math.max(0, position + source.remaining() - sizeBytes.get());
+        sizeBytes.addAndGet(addedBytes);
+        totalBytes.addAndGet(addedBytes);
         file.write(source, position);
       }
     }
@@ -65,6 +77,7 @@ public final class SpillFiles {
       if (exists) {
         directory.deleteFile(name);
         exists = false;
+        totalBytes.addAndGet(-sizeBytes.getAndSet(0));
       }
     }
   }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,8 @@ public final class Storage implements Closeable {
   private boolean hasDamageFile;
   private @Nullable LogPosition deferredReset;
   private @Nullable FeedSizeLimit feedSizeLimit;
+  private VolumeBudget volume = VolumeBudget.UNKNOWN;
+  private LongSupplier spilledBytes = () -> 0;
   private volatile @Nullable Exception failure;
 
   private Storage(
@@ -146,17 +149,22 @@ public final class Storage implements Closeable {
         () -> {
           commitPositionFile.syncPosition();
           if (feedSizeLimit != null) {
-            feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes()));
+            feed.setSizeLimit(feedSizeLimit.computeLimit(feed.computeSizeBytes(), computeUsage()));
             feed.setReserveFree(feedSizeLimit.isReserveFree());
           }
           feed.loadLogTimes();
           feed.loadSkippedIndexes();
           feed.applyRetention();
+          snapshots.getObsoleteFiles().deleteReleasedFiles(volume.isNearlyFull(0));
+          // A deletion precedes the allocation, which may need its space.
+          boolean deleted;
           do {
+            deleted =
+                logWriter.deleteObsoleteSegment()
+                    || feed.deleteObsoleteSegment()
+                    || detachedFeed.deleteObsoleteSegment(feed);
             logWriter.prepareWrites();
-          } while (logWriter.deleteObsoleteSegment()
-              || feed.deleteObsoleteSegment()
-              || detachedFeed.deleteObsoleteSegment(feed));
+          } while (deleted);
           copyDetector.recordFilesIfDue(logWriter.getTail());
           // This also leaves little for the fsync before a snapshot.
           feed.syncSegments(TemporaryFile.SYNC_INTERVAL_BYTES);
@@ -235,6 +243,12 @@ public final class Storage implements Closeable {
   /** Replaces the options' {@code feedRetentionBytes}. Call it before {@link #runMaintenance}. */
   public void setFeedSizeLimit(FeedSizeLimit limit) {
     feedSizeLimit = limit;
+    volume = limit.getVolume();
+  }
+
+  /** Sets the size of the {@link SpillFiles}. Call it before {@link #runMaintenance}. */
+  public void setSpilledBytes(LongSupplier source) {
+    spilledBytes = source;
   }
 
   /** Takes {@link io.sunlog.core.Replica#getRetentionIndex}. Any thread may call it. */
@@ -266,9 +280,9 @@ public final class Storage implements Closeable {
     snapshots.readContent(snapshot, reader);
   }
 
-  /** Keeps the files of a paged state's captures until the result runs. Any thread may call it. */
-  public Runnable pinSnapshotData() {
-    return snapshots.pinDataFiles();
+  /** Keeps the files of the next capture until the result is closed. Any thread may call it. */
+  public SnapshotPin pinSnapshotData() {
+    return snapshots.getObsoleteFiles().createPin();
   }
 
   /** Returns the change feed's size and age. Any thread may call it. */
@@ -407,9 +421,17 @@ public final class Storage implements Closeable {
 
   private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {
     syncFeed();
-    DiskEvent saved = snapshots.saveSnapshot(request.position(), request.content());
+    snapshots
+        .getObsoleteFiles()
+        .deleteReleasedFiles(volume.isNearlyFull(snapshots.getLastWrittenBytes()));
+    long logLimitBytes = volume.computeLogLimit(computeUsage(), feed.computeSizeBytes());
+    DiskEvent saved = snapshots.saveSnapshot(request.position(), request.content(), logLimitBytes);
     feed.setSnapshotIndex(request.position().index());
     return saved;
+  }
+
+  private VolumeBudget.Usage computeUsage() {
+    return snapshots.computeUsage(spilledBytes.getAsLong(), logWriter.estimateSizeBytes());
   }
 
   /** A start does not compute the records before a snapshot again, so they must be durable. */

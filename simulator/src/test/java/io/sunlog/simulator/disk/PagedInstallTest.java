@@ -29,6 +29,8 @@ import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.Section;
+import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.statemachine.Pager;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -54,6 +56,7 @@ class PagedInstallTest {
     private final MutableState mutable;
     private final Applier applier;
     private final Snapshotter snapshotter;
+    private long followerIndex = Long.MAX_VALUE;
 
     PartialReplica() throws IOException {
       storage = new StorageFixture(new MemoryFileSystem(1), createOptions(4096), loader);
@@ -121,7 +124,7 @@ class PagedInstallTest {
               mutable.disk().completeFeedWrites(appended.lastIndex());
           case DiskEvent.SnapshotSaved saved -> {
             savedIndexes.add(saved.snapshot().position().index());
-            snapshotter.completeSave(saved, Set.of(), Long.MAX_VALUE);
+            snapshotter.completeSave(saved, Set.of(), followerIndex);
           }
           case null, default -> {}
         }
@@ -168,6 +171,23 @@ class PagedInstallTest {
 
     @Override
     public void reportEvent(ProtocolEvent event, String detail) {}
+  }
+
+  /** CRASH-352: the log grew to four times the snapshot's size on any volume. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logOfASlowFollowerIsLimitedByTheVolume(boolean hasRoom) throws IOException {
+    PartialReplica replica = new PartialReplica();
+    long volumeBytes = hasRoom ? 1 << 30 : 1 << 20;
+    replica.storage.storage.setFeedSizeLimit(
+        new FeedSizeLimit(FeedRetention.DEFAULT, () -> volumeBytes, () -> volumeBytes));
+    replica.followerIndex = 5;
+
+    for (long index = 10; index <= 40; index += 10) {
+      replica.saveSnapshotAt(index);
+    }
+
+    assertThat(replica.mutable.log().getBase().index()).isEqualTo(hasRoom ? 5 : 30);
   }
 
   @ParameterizedTest

@@ -24,6 +24,7 @@ import io.sunlog.inventory.Section;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.SnapshotPin;
 import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.PendingCommands;
@@ -409,15 +410,16 @@ class PagedInventoryTest implements SnapshotReader {
     fillEvents(5);
     saveSnapshot();
     byte[] expected = writeSnapshot(reference.captureSnapshot());
-    Runnable unpin = fixture.storage.pinSnapshotData();
+    SnapshotPin pin = fixture.storage.pinSnapshotData();
     Snapshot capture = inventory.captureSnapshot();
+    pin.restrictTo(capture.getParts());
     for (int event = 0; event < EVENT_COUNT; event++) {
       applyCommand(new Command.DeleteEvent("e" + event, true));
     }
     saveSnapshot();
 
     assertThat(writeSnapshot(capture)).isEqualTo(expected);
-    unpin.run();
+    pin.close();
     fixture.deleteSnapshots(log.size());
     assertThat(disk.listFiles()).doesNotContain(FIRST_DATA_FILE);
   }

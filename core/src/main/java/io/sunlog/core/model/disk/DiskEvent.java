@@ -20,8 +20,14 @@ public sealed interface DiskEvent {
   record EntriesRead(DiskRequest.ReadEntries request, List<LogEntry> entries)
       implements DiskEvent {}
 
-  /** {@code changedBytes} is the size of the parts that the previous snapshot did not have. */
-  record SnapshotSaved(SnapshotDescriptor snapshot, long changedBytes) implements DiskEvent {}
+  /**
+   * Completes a save.
+   *
+   * @param changedBytes the size of the parts that the previous snapshot did not have
+   * @param logLimitBytes how much log before the snapshot the volume has room for
+   */
+  record SnapshotSaved(SnapshotDescriptor snapshot, long changedBytes, long logLimitBytes)
+      implements DiskEvent {}
 
   /** {@code reply} is null if the object has been deleted or is unreadable. */
   record ChunkRead(DiskRequest.ReadChunk request, Message.@Nullable TransferMessage reply)
