@@ -20,6 +20,8 @@ RELEASED_PROGRAM = Path(os.environ.get("RELEASED_CHECKOUT", "")).resolve() / "su
 REPLICA_COUNT = int(os.environ.get("REPLICA_COUNT", "3"))
 GENERATOR = random.Random(int(os.environ.get("SEED", "1")))
 MAX_WRITE_GAP_S = 10
+# An earlier release does not run beside this one.
+MIN_PROTOCOL = 4
 SEAT_COUNT = 1_000_000
 # For this long an absent replica may have the start of a truncated feed, so a read of it is unknown.
 ABSENCE_TIMEOUT_S = 300
@@ -124,6 +126,15 @@ class UpgradeTest(SystemTest):
                     for earlier, later in itertools.pairwise(writer.acknowledgement_times))
         print(f"longest write gap: {gap_s:.1f} s")
         self.assertLess(gap_s, MAX_WRITE_GAP_S)
+
+    def test_rolling_restart(self):
+        with self.check_upgrade() as cluster:
+            rolling = cluster.get_status("a-1").get("versions", {}).get("protocol", 0) >= MIN_PROTOCOL
+            for replica_ids in [[item] for item in cluster.ids] if rolling else [cluster.ids]:
+                cluster.stop_replicas(*replica_ids)
+                start_new_release(cluster, *replica_ids)
+                cluster.wait_until_ready()
+        wait_until(lambda: cluster.get_status("a-1")["versions"]["protocol"] > MIN_PROTOCOL, "the new protocol")
 
     def test_old_release_refuses_the_directory_and_its_peers(self):
         cluster = self.start_release()

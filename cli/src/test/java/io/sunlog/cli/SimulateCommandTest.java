@@ -41,7 +41,7 @@ final class SimulateCommandTest {
         .contains(
             "--replicas must be 1 to 31, but is 32",
             "--count must be 1 with --trace, but is 2",
-            "--profile must be standard, rollbacks, presales, stale-reads, streams, scheduled-sales"
-                + " or transactions, but is disks");
+            "--profile must be standard, rollbacks, outages, presales, stale-reads, streams,"
+                + " scheduled-sales or transactions, but is disks");
   }
 }

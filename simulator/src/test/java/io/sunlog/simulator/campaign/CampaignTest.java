@@ -44,6 +44,19 @@ class CampaignTest {
   }
 
   @Test
+  void findsNoViolationWithOutages() throws Exception {
+    Campaign.Summary summary =
+        Campaign.runSeeds(
+            1,
+            4,
+            THREAD_COUNT,
+            seed ->
+                Simulation.runSeed(seed, Simulation.ANY_REPLICA_COUNT, FaultProfile.OUTAGES, null));
+
+    assertThat(summary.failures()).isEmpty();
+  }
+
+  @Test
   void findsNoViolationWithPresales() throws Exception {
     Campaign.Summary summary =
         Campaign.runSeeds(

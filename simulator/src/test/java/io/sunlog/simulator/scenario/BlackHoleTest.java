@@ -10,14 +10,18 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.log.Payload.ClusterVersion;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -165,6 +169,53 @@ class BlackHoleTest extends CrashedHoldersScenario {
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     assertThat(fragments).hasSizeLessThan(10);
+  }
+
+  /** Such a peer would close the connection that carries the heartbeats. */
+  @Test
+  void holderOfProtocolFourIsAskedForNoFragment() {
+    startCluster();
+    killLeaderAfterAppendTo(TOKYO_2, 100);
+    dropMessages(Loss.DATA_AND_BULK_LANES, TOKYO_2);
+    network.rewriteMessagesFrom(ReplicaSets.of(TOKYO_2), BlackHoleTest::reportProtocolFour);
+    List<Envelope> requests = recordMessages(hasType(Message.LogFragmentRequest.class));
+
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(requests).isEmpty();
+    network.rewriteMessages(UnaryOperator.identity());
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(requests).isNotEmpty();
+  }
+
+  private static Message reportProtocolFour(Message message) {
+    if (!(message instanceof Message.HeartbeatReply reply)) {
+      return message;
+    }
+    VersionReport versions = reply.versions();
+    return new Message.HeartbeatReply(
+        reply.requesterBootId(),
+        reply.sentNanos(),
+        reply.replierNanos(),
+        reply.logTimeMillis(),
+        reply.heapBytes(),
+        reply.volumeBytes(),
+        new VersionReport(
+            versions.software(),
+            versions.minProtocol(),
+            versions.dataDirectoryFormat(),
+            versions.backupFormat(),
+            new ClusterVersion(4, versions.supported().stateMachine()),
+            versions.enabled()),
+        reply.disk(),
+        reply.term(),
+        reply.leaderSilenceNanos(),
+        reply.voteLeaseNanos(),
+        reply.leaseNanos(),
+        reply.renewedGrants(),
+        reply.unreachableLogTimeMillis(),
+        reply.wallTimeMillis());
   }
 
   /** The entry takes 79 round trips of 0.16 s. */

@@ -95,8 +95,13 @@ public final class Voter {
       if (request.term() > terms.getTerm() && !isVoteInFlight()) {
         sendReply.run();
       }
-    } else if (request.term() != unsyncedVoteTerm && castVote(candidate, request)) {
-      disk.runWhenDurable(sendReply);
+    } else if (request.term() != votedTerm) {
+      if (castVote(candidate, request)) {
+        disk.runWhenDurable(sendReply);
+      }
+    } else if (unsyncedVoteTerm < 0 && castVote(candidate, request)) {
+      // A repeated request must not queue behind a disk that has hung since the vote.
+      sendReply.run();
     }
   }
 
