@@ -3,6 +3,7 @@ import { getOrThrow, hasSessionEnded, listAppliedWrites, SunlogError } from '@su
 const HOLD_SEQUENCE = 1;
 const PURCHASE_SEQUENCE = 2;
 const RELEASE_SEQUENCE = 3;
+const PAGE_SIZE = 1000;
 const FAILED = 'failed: ';
 const MISSING = 'missing: ';
 const PURCHASE_OPERATIONS = ['purchase_hold', 'create_order'];
@@ -21,8 +22,8 @@ function requireDecision(response) {
  *
  * The client id is saved before the first write, and each write has a fixed sequence, so a
  * repeated write returns its first result. Returns the order id; "failed: " and a reason; or
- * "missing: " and the id of an order that no longer exists, and whose charge stays because the feed
- * cannot show that a refund is due.
+ * "missing: " and the id of an order that the buyer does not have, if the feed cannot show whether a
+ * refund is due. The charge is then unchanged.
  */
 export async function completeCheckout({ client, store, payments, cart, reportStep }) {
   const { eventId, buyer } = cart;
@@ -30,11 +31,11 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   requireSameEventAndBuyer();
   // A saved result does not skip buySeats, because the cluster may have lost its order since.
   const result = await buySeats();
-  const purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
+  if (result.startsWith(MISSING)) return result;
   await executeOnce('result', () => result);
   const savedResults = readSavedResults();
   // After a restore, another session can purchase the hold again, under a new order id.
-  if (purchased && result !== savedResults.at(-1)) {
+  if (!result.startsWith(FAILED) && result !== savedResults.at(-1)) {
     store.saveIfAbsent(getResultKey(savedResults.length), result);
   }
   return result;
@@ -49,9 +50,9 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     if (expected !== actual) throw new InvalidCartError(`checkout ${cart.id} has ${expected}, not ${actual}`);
   }
 
-  /** An order id is "o" and the log index of its purchase. */
-  function parseIndex(orderId) {
-    return Number(orderId.slice(1));
+  /** A hold or order id is a letter, the log index of its creation, and in a transaction "-K". */
+  function parseIndex(id) {
+    return Number(id.slice(1).split('-')[0]);
   }
 
   /** Returns the first result, and each order id that has replaced it since. */
@@ -88,9 +89,14 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     // Saved before the refund, so that no later run purchases seats for a refunded charge.
     const savedFailure = await executeOnce('failure', () => failure);
     await releaseHold(holdId);
-    // A second restore, from a newer backup, can contain the order that the first one lost.
-    const order = await findOrder();
-    if (order) getOrThrow(await client.refundOrder({ ...owner, order_id: order.order_id }));
+    // A second restore, from a newer backup, can contain the orders that the first one lost.
+    const orders = await listPaidOrders();
+    const otherOrders = orders.filter((order) => order.buyer !== buyer);
+    const transferred = await findTransferredPurchase(holdId, otherOrders);
+    if (transferred?.startsWith(MISSING)) return transferred;
+    for (const order of orders.filter((candidate) => transferred || candidate.buyer === buyer)) {
+      getOrThrow(await client.refundOrder({ ...owner, buyer: order.buyer, order_id: order.order_id }));
+    }
     await payments.refundCharge(cart.id);
     await reportStep('refund completed');
     return savedFailure;
@@ -116,16 +122,25 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
   async function purchaseHold(clientId, holdId) {
     const request = { client_id: clientId, sequence: PURCHASE_SEQUENCE, ...owner, hold_id: holdId };
     const response = await client.purchaseHold({ ...request, payment_reference: cart.id });
-    if (!hasSessionEnded(response)) {
+    if (hasSessionEnded(response)) {
+      // Without the hold no purchase can succeed, so a look-up is conclusive.
+      await releaseHold(holdId);
+    } else {
       // An unknown outcome throws. A refund would be wrong: the purchase may still commit.
       requireDecision(response);
       // Another session, such as a payment webhook's, may have purchased the hold for this payment.
-      const purchased = response.outcome === 'ok' || response.payment_reference === cart.id;
-      return purchased ? response.order_id : FAILED + response.reason;
+      if (response.outcome === 'ok' || response.payment_reference === cart.id) return response.order_id;
     }
-    // Without the hold no purchase can succeed, so a look-up is conclusive.
-    await releaseHold(holdId);
-    return (await findOrder())?.order_id ?? classifyAbsentOrder(FAILED + response.reason);
+    // A rejection names no order after a transfer or a reissue, but the new order has the payment.
+    const [own] = await listPaidOrders(buyer);
+    if (own) return own.order_id;
+    const transferred = await findTransferredPurchase(holdId, await listPaidOrders());
+    return transferred ?? classifyAbsentOrder(FAILED + response.reason);
+  }
+
+  /** Only the feed shows whether `orders` stem from this buyer's purchase, or merely repeat its reference. */
+  async function findTransferredPurchase(holdId, orders) {
+    return orders.length === 0 ? undefined : findPurchaseInFeed(parseIndex(holdId), orders[0].order_id);
   }
 
   /** Returns `failure`, unless the checkout has completed and the shop may have refunded or deleted its order. */
@@ -133,17 +148,19 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     const orderId = readSavedResults().at(-1) ?? failure;
     if (orderId.startsWith(FAILED)) return failure;
     const page = await readLog({ from: parseIndex(orderId), limit: 1 });
-    if (page.lost_after !== undefined || hasRecovery(page)) return classifyLostOrder(orderId, failure);
+    if (page.lost_after !== undefined || hasRecovery(page)) {
+      return (await findPurchaseInFeed(parseIndex(orderId), orderId)) ?? failure;
+    }
     return page.entries.length > 0 ? orderId : MISSING + orderId;
   }
 
   /**
-   * Searches the feed after `lostOrderId` for another session's purchase with this buyer and
-   * payment, which it has even if the shop has removed that order. Returns `failure` only if the
-   * feed has every entry since the loss.
+   * Returns the order id of a purchase with this buyer and payment at `firstIndex` or later, which
+   * the feed has even if that order was transferred or removed. Without one, returns undefined only
+   * if the feed has every entry that was not lost, and otherwise "missing: " and `missingOrderId`.
    */
-  async function classifyLostOrder(lostOrderId, failure) {
-    let from = parseIndex(lostOrderId);
+  async function findPurchaseInFeed(firstIndex, missingOrderId) {
+    let from = firstIndex;
     let lastIndex = Infinity;
     let isComplete = true;
     while (from <= lastIndex) {
@@ -156,7 +173,7 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
       if (page.outcome === 'ok') lastIndex = Math.min(lastIndex, page.index);
       else isComplete &&= hasRecovery(page) || page.lost_through + 1 === from;
     }
-    return isComplete ? failure : MISSING + lostOrderId;
+    return isComplete ? undefined : MISSING + missingOrderId;
   }
 
   /** Returns a page, or the report of a gap. */
@@ -169,17 +186,22 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     return page.entries.some((entry) => entry.recovery);
   }
 
-  async function findOrder() {
+  /**
+   * Returns the orders with this payment of `listedBuyer`, or of all buyers. The order that a
+   * concurrent transfer creates is on a later page.
+   */
+  async function listPaidOrders(listedBuyer) {
+    const request = { event_id: eventId, buyer: listedBuyer, limit: PAGE_SIZE };
+    const orders = [];
     let pageToken;
     do {
-      const response = await client.listOrders({ ...owner, page_token: pageToken });
+      const response = await client.listOrders({ ...request, page_token: pageToken });
       if (response.reason === 'event_not_found') break;
       const page = getOrThrow(response);
-      const order = page.orders.find((candidate) => candidate.payment_reference === cart.id);
-      if (order) return order;
+      orders.push(...page.orders.filter((order) => order.payment_reference === cart.id));
       pageToken = page.next_page_token;
     } while (pageToken);
-    return undefined;
+    return orders;
   }
 
   /** Returns the saved value of `step`, after executing and saving it if there is none. */

@@ -40,6 +40,7 @@ record Checkout(
   private static final long HOLD_SEQUENCE = 1;
   private static final long PURCHASE_SEQUENCE = 2;
   private static final long RELEASE_SEQUENCE = 3;
+  private static final int PAGE_SIZE = 1000;
   private static final String FAILED = "failed: ";
   private static final String MISSING = "missing: ";
   private static final Set<String> GAP_REASONS = Set.of("log_compacted", "entries_lost");
@@ -56,18 +57,21 @@ record Checkout(
   }
 
   /**
-   * Returns the order id; "failed: " and a reason; or "missing: " and the id of an order that no
-   * longer exists, and whose charge stays because the feed cannot show that a refund is due.
+   * Returns the order id; "failed: " and a reason; or "missing: " and the id of an order that the
+   * buyer does not have, if the feed cannot show whether a refund is due. The charge is then
+   * unchanged.
    */
   String completeCheckout() throws IOException {
     requireSameEventAndBuyer();
     // A saved result does not skip buySeats, because the cluster may have lost its order since.
     String result = buySeats();
-    boolean purchased = !result.startsWith(FAILED) && !result.startsWith(MISSING);
+    if (result.startsWith(MISSING)) {
+      return result;
+    }
     executeOnce("result", () -> result);
     List<String> savedResults = readSavedResults();
     // After a restore, another session can purchase the hold again, under a new order id.
-    if (purchased && !result.equals(savedResults.get(savedResults.size() - 1))) {
+    if (!result.startsWith(FAILED) && !result.equals(savedResults.get(savedResults.size() - 1))) {
       store.saveIfAbsent(getResultKey(savedResults.size()), result);
     }
     return result;
@@ -88,9 +92,9 @@ record Checkout(
     }
   }
 
-  /** An order id is "o" and the log index of its purchase. */
-  private static long parseIndex(String orderId) {
-    return Long.parseLong(orderId.substring(1).split("-", 2)[0]);
+  /** A hold or order id is a letter, the log index of its creation, and in a transaction "-K". */
+  private static long parseIndex(String id) {
+    return Long.parseLong(id.substring(1).split("-", 2)[0]);
   }
 
   /** Returns the first result, and each order id that has replaced it since. */
@@ -134,13 +138,21 @@ record Checkout(
     // Saved before the refund, so that no later run purchases seats for a refunded charge.
     String savedFailure = executeOnce("failure", () -> failure);
     releaseHold(holdId);
-    // A second restore, from a newer backup, can contain the order that the first one lost.
-    Optional<String> orderId = findOrderId();
-    if (orderId.isPresent()) {
-      client
-          .getInventory()
-          .refundOrder(cart.eventId(), orderId.get(), cart.buyer())
-          .getValueOrThrow();
+    // A second restore, from a newer backup, can contain the orders that the first one lost.
+    List<Order> orders = listPaidOrders(Optional.empty());
+    List<Order> otherOrders =
+        orders.stream().filter(order -> !order.getBuyer().equals(cart.buyer())).toList();
+    Optional<String> transferred = findTransferredPurchase(holdId, otherOrders);
+    if (transferred.isPresent() && transferred.get().startsWith(MISSING)) {
+      return transferred.get();
+    }
+    for (Order order : orders) {
+      if (transferred.isPresent() || order.getBuyer().equals(cart.buyer())) {
+        client
+            .getInventory()
+            .refundOrder(cart.eventId(), order.getOrderId(), order.getBuyer())
+            .getValueOrThrow();
+      }
     }
     payments.refundCharge(cart.id());
     stepListener.accept("refund completed");
@@ -186,18 +198,33 @@ record Checkout(
     if (hasSessionEnded(order)) {
       // Without the hold no purchase can succeed, so a look-up is conclusive.
       releaseHold(holdId);
-      Optional<String> orderId = findOrderId();
-      return orderId.isPresent() ? orderId.get() : classifyAbsentOrder(FAILED + order.getReason());
+    } else if (!(order instanceof Result.Rejected)) {
+      // Any other unknown outcome throws. A refund would be wrong: the purchase may still commit.
+      return order.getValueOrThrow().getOrderId();
+    } else if (order.response().getOrder().getPaymentReference().equals(cart.id())) {
+      // Another session, such as a payment webhook's, has purchased the hold for this payment.
+      return order.response().getOrder().getOrderId();
     }
-    if (order instanceof Result.Rejected) {
-      // Another session, such as a payment webhook's, may have purchased the hold for this payment.
-      Order existing = order.response().getOrder();
-      return existing.getPaymentReference().equals(cart.id())
-          ? existing.getOrderId()
-          : FAILED + order.getReason();
+    // A rejection names no order after a transfer or a reissue, but the new order has the payment.
+    List<Order> ownOrders = listPaidOrders(Optional.of(cart.buyer()));
+    if (!ownOrders.isEmpty()) {
+      return ownOrders.get(0).getOrderId();
     }
-    // Any other unknown outcome throws. A refund would be wrong: the purchase may still commit.
-    return order.getValueOrThrow().getOrderId();
+    Optional<String> transferred =
+        findTransferredPurchase(holdId, listPaidOrders(Optional.empty()));
+    return transferred.isPresent()
+        ? transferred.get()
+        : classifyAbsentOrder(FAILED + order.getReason());
+  }
+
+  /**
+   * Only the feed shows whether {@code orders} stem from this buyer's purchase, or merely repeat
+   * its reference.
+   */
+  private Optional<String> findTransferredPurchase(String holdId, List<Order> orders) {
+    return orders.isEmpty()
+        ? Optional.empty()
+        : findPurchaseInFeed(parseIndex(holdId), orders.get(0).getOrderId());
   }
 
   /**
@@ -218,7 +245,7 @@ record Checkout(
     Result<LogPage> result = client.getInventory().readLog(request.build());
     LogPage page = result.response().getLogPage();
     if (page.hasLostAfter() || hasRecovery(page)) {
-      return classifyLostOrder(orderId, failure);
+      return findPurchaseInFeed(parseIndex(orderId), orderId).orElse(failure);
     }
     boolean isCompacted = result.getReason().equals("log_compacted");
     return !isCompacted && result.getValueOrThrow().getEntriesCount() > 0
@@ -227,16 +254,17 @@ record Checkout(
   }
 
   /**
-   * Searches the feed after {@code lostOrderId} for another session's purchase with this buyer and
-   * payment, which it has even if the shop has removed that order. Returns {@code failure} only if
-   * the feed has every entry since the loss.
+   * Returns the order id of a purchase with this buyer and payment at {@code firstIndex} or later,
+   * which the feed has even if that order was transferred or removed. Without one, returns empty
+   * only if the feed has every entry that was not lost, and otherwise "missing: " and {@code
+   * missingOrderId}.
    */
-  private String classifyLostOrder(String lostOrderId, String failure) {
+  private Optional<String> findPurchaseInFeed(long firstIndex, String missingOrderId) {
     var request =
         ReadLogRequest.newBuilder()
             .setFeedVersion(FeedEntries.LATEST_VERSION)
             .setEvent(cart.eventId())
-            .setFrom(parseIndex(lostOrderId));
+            .setFrom(firstIndex);
     long lastIndex = Long.MAX_VALUE;
     boolean isComplete = true;
     while (request.getFrom() <= lastIndex) {
@@ -252,13 +280,13 @@ record Checkout(
       for (LogEntry entry : page.getEntriesList()) {
         for (WriteEntry write : FeedEntries.listAppliedWrites(entry)) {
           if (isOwnPurchase(write)) {
-            return write.getResult().getOrderResult().getOrderId();
+            return Optional.of(write.getResult().getOrderResult().getOrderId());
           }
         }
       }
       request.setFrom(page.getNextIndex());
     }
-    return isComplete ? failure : MISSING + lostOrderId;
+    return isComplete ? Optional.empty() : Optional.of(MISSING + missingOrderId);
   }
 
   private static boolean hasRecovery(LogPage page) {
@@ -275,8 +303,14 @@ record Checkout(
         && cart.id().equals(isOrder ? order.getPaymentReference() : purchase.getPaymentReference());
   }
 
-  private Optional<String> findOrderId() {
-    var request = ListOrdersRequest.newBuilder().setEventId(cart.eventId()).setBuyer(cart.buyer());
+  /**
+   * Returns the orders with this payment of {@code buyer}, or of all buyers. The order that a
+   * concurrent transfer creates is on a later page.
+   */
+  private List<Order> listPaidOrders(Optional<String> buyer) {
+    List<Order> orders = new ArrayList<>();
+    var request = ListOrdersRequest.newBuilder().setEventId(cart.eventId()).setLimit(PAGE_SIZE);
+    buyer.ifPresent(request::setBuyer);
     do {
       Result<OrderPage> result = client.getInventory().listOrders(request.build());
       if (result.getReason().equals("event_not_found")) {
@@ -285,12 +319,12 @@ record Checkout(
       OrderPage page = result.getValueOrThrow();
       for (Order order : page.getOrdersList()) {
         if (order.getPaymentReference().equals(cart.id())) {
-          return Optional.of(order.getOrderId());
+          orders.add(order);
         }
       }
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());
-    return Optional.empty();
+    return orders;
   }
 
   /** An eviction or a {@code sunlog recover} expires a client id, and a restore invalidates it. */

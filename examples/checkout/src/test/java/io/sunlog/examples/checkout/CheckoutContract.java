@@ -10,9 +10,12 @@ import io.sunlog.api.v1.CreateEventRequest;
 import io.sunlog.api.v1.CreateHoldRequest;
 import io.sunlog.api.v1.CreateOrderRequest;
 import io.sunlog.api.v1.EventSummary;
+import io.sunlog.api.v1.OpenEventRequest;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.ReadLogRequest;
+import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Section;
+import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.client.Inventory;
 import io.sunlog.client.Result;
 import io.sunlog.client.SunlogClient;
@@ -182,6 +185,66 @@ abstract class CheckoutContract {
 
     assertThat(killAfterStep("done")).isEqualTo(orderId);
     assertPaidOrder(orderId);
+  }
+
+  /** WRONG-325. The rerun follows the removal of the transferred order too. */
+  @Test
+  void keepsTheChargeOfATransferredOrder() throws Exception {
+    killAfterStep("charge");
+    String orderId = purchaseInAnotherSession(id);
+    String transferredId = transferOrder(orderId, "bo");
+
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    assertPaidOrder(transferredId);
+
+    inventory.refundOrder(id, transferredId, "bo").getValueOrThrow();
+    assertThat(killAfterStep("done")).isEqualTo(orderId);
+    assertThat(getPaymentFile("refund")).doesNotExist();
+  }
+
+  @Test
+  void usesAReissuedOrder() throws Exception {
+    killAfterStep("charge");
+    String reissuedId = transferOrder(purchaseInAnotherSession(id), BUYER);
+
+    assertThat(killAfterStep("done")).isEqualTo(reissuedId);
+    assertPaidOrder(reissuedId);
+  }
+
+  @Test
+  void keepsTheChargeOfATransferThatHasLeftTheFeed() throws Exception {
+    String transferredId = transferOrder(killAfterStep("purchase"), "bo");
+    restoreBackup(takeBackup());
+
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + transferredId);
+    assertPaidOrder(transferredId);
+  }
+
+  @Test
+  void reportsATransferredOrderThatARestoreBringsBackAfterTheRefund() throws Exception {
+    Backup withoutOrder = takeBackup();
+    String transferredId = transferOrder(killAfterStep("purchase"), "bo");
+    Backup withOrder = takeBackup();
+    restoreBackup(withoutOrder);
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    restoreBackup(withOrder);
+
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + transferredId);
+  }
+
+  /** WRONG-326. */
+  @Test
+  void refundsALostOrderThatATransactionCreated() throws Exception {
+    Backup withoutHold = takeBackup();
+    killAfterStep("charge");
+    var open = Request.newBuilder().setOpenEvent(OpenEventRequest.newBuilder().setEventId(id));
+    var purchase = Request.newBuilder().setPurchaseHold(createPurchase(id));
+    inventory.executeTransaction(List.of(open.build(), purchase.build())).getValueOrThrow();
+    assertThat(killAfterStep("done")).endsWith("-1");
+    restoreBackup(withoutHold);
+
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    assertThat(getPaymentFile("refund")).exists();
   }
 
   @Test
@@ -596,13 +659,26 @@ abstract class CheckoutContract {
   }
 
   private String purchaseInAnotherSession(String paymentReference) throws IOException {
-    var purchase =
-        PurchaseHoldRequest.newBuilder()
+    return inventory.purchaseHold(createPurchase(paymentReference)).getValueOrThrow().getOrderId();
+  }
+
+  private PurchaseHoldRequest createPurchase(String paymentReference) throws IOException {
+    return PurchaseHoldRequest.newBuilder()
+        .setEventId(id)
+        .setBuyer(BUYER)
+        .setHoldId(readSavedValue("hold"))
+        .setPaymentReference(paymentReference)
+        .build();
+  }
+
+  private String transferOrder(String orderId, String toBuyer) {
+    var transfer =
+        TransferOrderRequest.newBuilder()
             .setEventId(id)
+            .setOrderId(orderId)
             .setBuyer(BUYER)
-            .setHoldId(readSavedValue("hold"))
-            .setPaymentReference(paymentReference);
-    return inventory.purchaseHold(purchase.build()).getValueOrThrow().getOrderId();
+            .setToBuyer(toBuyer);
+    return inventory.transferOrder(transfer.build()).getValueOrThrow().getOrderId();
   }
 
   private static Backup takeBackup() throws IOException, InterruptedException {
