@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Refuses a seat manifest with a line that has two readings, such as seats or their sum. The
@@ -35,8 +36,13 @@ final class AmbiguousLines {
   private static final Pattern SEAT_LABEL =
       Pattern.compile("(\\p{L}{1,2}-?)?\\p{Nd}+(\\p{L}|[.,]00?)?|[A-Za-z]");
 
+  private static final Pattern OPTIONAL_PLURAL = Pattern.compile("(?i)seat ?[(\\[/（]s[)\\]）]?\\W*");
+
   /** A longer cell of an ignored column is a note. */
   private static final int MAX_CAPTION_WORDS = 3;
+
+  /** Blocks between aisles can have 2, 4 and 6 seats, but a longer sequence is a numbering. */
+  private static final int MIN_NUMBERING_LENGTH = 4;
 
   /** The lines with equal values in these columns can have a sum line. */
   private static final List<List<Column>> GROUP_COLUMNS =
@@ -66,6 +72,9 @@ final class AmbiguousLines {
 
   private final Set<String> sectionsWithSeatLabels = new HashSet<>();
 
+  /** The indexes of the lines that give only a count, by their row. */
+  private final Map<List<Object>, List<Integer>> countLinesByRow = new HashMap<>();
+
   /** {@code seatCounts} has the number of seats on each of {@code lines}. */
   AmbiguousLines(List<ManifestLine> lines, int[] seatCounts) {
     this.lines = lines;
@@ -82,6 +91,9 @@ final class AmbiguousLines {
       }
       if (!line.hasValue(Column.SEAT) || SEAT_LABEL.matcher(line.getText(Column.SEAT)).matches()) {
         sectionsWithSeatLabels.add(line.getText(Column.SECTION));
+      }
+      if (line.hasOnlyCountOfRow()) {
+        countLinesByRow.computeIfAbsent(createRowKey(line), _ -> new ArrayList<>()).add(index);
       }
     }
     groupsBySeatCount =
@@ -105,6 +117,22 @@ final class AmbiguousLines {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the problem of a count under a heading that is both singular and plural. */
+  static Optional<String> findOptionalPlural(List<String> header, ManifestLine line) {
+    if (!line.hasOnlyCountOfRow() || line.findInteger(Column.SEATS) == 1) {
+      return Optional.empty();
+    }
+    return header.stream()
+        .filter(heading -> OPTIONAL_PLURAL.matcher(heading).matches())
+        .findFirst()
+        .map(heading -> describeSeatNumber(heading, line));
+  }
+
+  private static String describeSeatNumber(String heading, ManifestLine line) {
+    return "%s '%s' could be a seat's number, which needs the heading 'seat', or a count of seats"
+        .formatted(heading, line.getText(Column.SEATS));
   }
 
   /** Throws unless the manifest has {@code totalSeats}, or without that no ambiguous line. */
@@ -140,6 +168,12 @@ final class AmbiguousLines {
     if (line.ambiguity().isPresent()) {
       return line.ambiguity();
     }
+    if (SeatRanges.isPossibleRange(line.getText(Column.SEAT))) {
+      return Optional.of(
+          line.describeCell(Column.SEAT)
+              + " could be a range of seats, or one that a spreadsheet has saved as a date; a range"
+              + " needs the columns first seat and last seat");
+    }
     if (!sectionsWithSeatLabels.contains(line.getText(Column.SECTION))) {
       return Optional.of(line.describeCell(Column.SEAT) + " could be a repeated header's heading");
     }
@@ -148,7 +182,33 @@ final class AmbiguousLines {
           line.describeCell(line.hasValue(Column.ROW) ? Column.ROW : Column.SECTION)
               + " could be a sum of other lines by its number of seats");
     }
+    List<Integer> countLines = countLinesByRow.getOrDefault(createRowKey(line), List.of());
+    if (countLines.size() > 1 && countLines.getLast() == index && isNumbering(countLines)) {
+      return Optional.of(describeSeatNumber(Column.SEATS.getHeading(), line));
+    }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether the counts on {@code rowLines} also read as the numbers of single seats: they
+   * are distinct, and include those of neighbours that nothing else separates, or a long sequence.
+   */
+  private boolean isNumbering(List<Integer> rowLines) throws IOException {
+    int[] values = rowLines.stream().mapToInt(index -> seatCounts[index]).sorted().toArray();
+    int[] steps = IntStream.range(1, values.length).map(i -> values[i] - values[i - 1]).toArray();
+    long neighbourCount = IntStream.of(steps).filter(step -> step <= 2).count();
+    if (neighbourCount == 0 || IntStream.of(steps).anyMatch(step -> step == 0)) {
+      return false;
+    }
+    for (int position = 1; position < rowLines.size(); position++) {
+      ManifestLine previous = lines.get(rowLines.get(position - 1));
+      String category = lines.get(rowLines.get(position)).getText(Column.CATEGORY);
+      if (!previous.getFlag(Column.AISLE_AFTER)
+          && previous.getText(Column.CATEGORY).equals(category)) {
+        return true;
+      }
+    }
+    return neighbourCount + 1 >= MIN_NUMBERING_LENGTH;
   }
 
   private boolean isPossibleSum(int index) {
@@ -157,8 +217,7 @@ final class AmbiguousLines {
     long value = seatCounts[index];
     if (line.hasValue(Column.SEAT)) {
       // A count of the seat column's cells reads as a row of one seat.
-      List<Object> row = createGroupKey(line, List.of(Column.SECTION, Column.ROW));
-      if (hasRowLabel || getGroup(row).lineCount() > 1) {
+      if (hasRowLabel || getGroup(createRowKey(line)).lineCount() > 1) {
         return false;
       }
       value = line.findInteger(Column.SEAT);
@@ -237,6 +296,10 @@ final class AmbiguousLines {
 
   private Group getGroup(List<Object> key) {
     return Objects.requireNonNull(groups.get(key));
+  }
+
+  private static List<Object> createRowKey(ManifestLine line) {
+    return createGroupKey(line, List.of(Column.SECTION, Column.ROW));
   }
 
   /** Returns {@code columns}, followed by their values on {@code line}. */

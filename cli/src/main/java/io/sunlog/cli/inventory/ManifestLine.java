@@ -77,6 +77,10 @@ record ManifestLine(
     return !getText(column).isEmpty();
   }
 
+  boolean hasOnlyCountOfRow() {
+    return hasValue(Column.ROW) && !hasValue(Column.SEAT) && !hasValue(Column.FIRST_SEAT);
+  }
+
   String getName(Column column, int maxBytes) throws IOException {
     String name = getText(column);
     if (name.getBytes(UTF_8).length > maxBytes) {

@@ -103,7 +103,9 @@ record ManifestTable(List<ManifestLine> lines, List<String> ignoredHeadings) {
               : line.getFlag(Column.NOT_A_SUM)
                   ? Optional.empty()
                   : AmbiguousLines.findSumWord(header, cells);
-      lines.add(reader.createLine(line.cells(), ambiguity));
+      lines.add(
+          reader.createLine(
+              line.cells(), ambiguity.or(() -> AmbiguousLines.findOptionalPlural(header, line))));
     }
     if (lines.isEmpty()) {
       throw new IOException(reader.file + " has no seats below its header line");

@@ -258,6 +258,78 @@ class SeatManifestTest {
         .isEqualTo(listedSeats);
   }
 
+  /** WRONG-328. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Seat(s)/S,A,1/S,A,2/S,A,3/S,A,4 | 10 | line 3: Seat(s) '2' could be a seat's number
+          Seat(s)/S,A,7/S,B,9 | 16 | line 2: Seat(s) '7' could be a seat's number
+          Seats/S,A,1/S,A,2 | 3 | line 3: seats '2' could be a seat's number
+          Seats/S,A,11/S,A,9/S,A,7/S,A,2 | 29 | line 5: seats '2' could be a seat's number
+          Seats,tier/S,A,1,a/S,A,2,b/S,A,3,c/S,A,4,d | 10 | line 5: seats '4' could be a seat's number
+          """)
+  void loadsCountsThatCouldBeSeatNumbersOnlyWithTheMatchingTotal(
+      String lines, long listedSeats, String problem) throws IOException {
+    loadsAnAmbiguousLineOnlyWithTheMatchingTotal(lines, listedSeats, problem);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "first seat,Seat(s)/S,A,1,7/S,B,1,9",
+        "seats,aisle after/S,A,4,yes/S,A,5,",
+        "seats,tier/S,A,3,wheelchair/S,A,5,P1/S,A,7,P2/S,B,9,P2",
+        "seats/S,A,4/S,A,5/S,A,4",
+      })
+  void acceptsCountsThatAreNoSeatNumbers(String lines) throws IOException {
+    SeatMap map = parseManifest("section,row," + lines.replace('/', '\n'), UTF_8);
+
+    assertThat(map.getSections(0).getRows(0).getSeats()).isGreaterThan(6);
+  }
+
+  /** WRONG-328. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "10-Jan",
+        "Jan-10",
+        "01. Okt",
+        "10-janv.",
+        "03. Mrz",
+        "10-Jan-27",
+        "1/10/2027",
+        "01.10.2027",
+        "1月10日",
+        "A1-A10",
+        "A1 - 10",
+        "A-1 to A-9",
+        "1〜10",
+        "１～１０",
+        "1—10",
+        "1 bis 10",
+        "1 & 2",
+        "A-F"
+      })
+  void loadsALabelThatCouldBeARangeOnlyWithTheMatchingTotal(String label) throws IOException {
+    String text = "section,row,seat\nS,A," + label + "\nS,A,11\nS,A,12";
+
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest(text, UTF_8))
+        .withMessageContaining("line 2: seat '" + label + "' could be a range");
+    totalSeats = Optional.of(3L);
+    assertThat(parseManifest(text, UTF_8).getSections(0).getRows(0).getLabels(0)).isEqualTo(label);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10 bis", "Box 1", "Seat 10", "AA-10", "R1S10", "R1-S10", "1.5", "10-A"})
+  void acceptsALabelOfOneSeat(String label) throws IOException {
+    SeatMap map = parseManifest("section,row,seat\nS,A," + label + "\nS,A,11\nS,A,12", UTF_8);
+
+    assertThat(map.getSections(0).getRows(0).getLabels(0)).isEqualTo(label);
+  }
+
   @Test
   void rejectsAnUnambiguousManifestWithAnotherTotal() {
     totalSeats = Optional.of(30L);
