@@ -243,10 +243,7 @@ final class InventoryText {
   static String formatOrders(List<Order> orders, String nextPageToken) {
     TextTable table = new TextTable("ORDER", "BUYER", "SEATS", "PAYMENT REFERENCE");
     for (Order order : orders) {
-      String seats = formatSeats(order.getSeatsList());
-      if (order.hasCheckedInSeats()) {
-        seats += " (checked in: " + formatSeats(order.getCheckedInSeats().getNumbersList()) + ")";
-      }
+      String seats = formatTickets(order);
       table.addRow(order.getOrderId(), order.getBuyer(), seats, order.getPaymentReference());
     }
     return PageOptions.formatPage(table, nextPageToken);
@@ -255,10 +252,17 @@ final class InventoryText {
   static String formatBuyerOrders(OrderPage page) {
     TextTable table = new TextTable("EVENT", "ORDER", "SEATS", "PAYMENT REFERENCE");
     for (Order order : page.getOrdersList()) {
-      String seats = formatSeats(order.getSeatsList());
+      String seats = formatTickets(order);
       table.addRow(order.getEventId(), order.getOrderId(), seats, order.getPaymentReference());
     }
     return PageOptions.formatPage(table, page.getNextPageToken());
+  }
+
+  private static String formatTickets(Order order) {
+    String seats = formatSeats(order.getSeatsList());
+    return order.hasCheckedInSeats()
+        ? seats + " (checked in: " + formatSeats(order.getCheckedInSeats().getNumbersList()) + ")"
+        : seats;
   }
 
   private static String formatSeats(List<Integer> seats) {

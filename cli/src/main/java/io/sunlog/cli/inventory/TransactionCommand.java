@@ -62,7 +62,7 @@ public final class TransactionCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatResults(Response response) {
+  static String formatResults(Response response) {
     return response.getTransactionResult().getResultsList().stream()
         .map(TransactionCommand::formatResult)
         .collect(Collectors.joining(System.lineSeparator()));
@@ -74,6 +74,8 @@ public final class TransactionCommand implements Callable<Integer> {
       case ORDER_RESULT -> InventoryText.formatOrderResult(result);
       case REFUND_RESULT -> InventoryText.formatRefundResult(result);
       case EXCHANGE_RESULT -> InventoryText.formatExchangeResult(result);
+      case TRANSFER_RESULT -> InventoryText.formatTransferResult(result);
+      case CHECK_IN_RESULT -> InventoryText.formatCheckInResult(result);
       case BLOCK_RESULT -> InventoryText.formatBlockResult(result);
       default -> InventoryText.formatAcknowledgement(result);
     };
