@@ -93,6 +93,7 @@ public final class SunlogCommand {
 
   private static int executeAndCheckOutput(CommandLine.ParseResult arguments) {
     CommandLine command = arguments.asCommandLineList().getLast();
+    rejectOptionsOfParents(arguments, command);
     if (command.getParseResult().matchedOptionValue(JsonFailures.OPTION_NAME, false)) {
       JsonFailures.trackOutput(command);
     }
@@ -105,6 +106,23 @@ public final class SunlogCommand {
         "cannot write to standard output, so the output is incomplete; any change that the command"
             + " makes has taken effect");
     return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Only the last command runs, so it would ignore the options of the others. */
+  private static void rejectOptionsOfParents(CommandLine.ParseResult arguments, CommandLine last) {
+    for (var parent = arguments; parent.hasSubcommand(); parent = parent.subcommand()) {
+      for (var option : parent.matchedOptions()) {
+        if (!option.usageHelp() && !option.versionHelp()) {
+          throw new ParameterException(
+              last,
+              "%s is an option of '%s' here; give the options of '%s' after that word"
+                  .formatted(
+                      option.longestName(),
+                      parent.commandSpec().qualifiedName(),
+                      last.getCommandName()));
+        }
+      }
+    }
   }
 
   /** A replica's class path lacks the jars of other subcommands, so it loads only its own. */

@@ -44,6 +44,14 @@ class SunlogCommandTest {
     }
   }
 
+  /** WRONG-414. */
+  @ParameterizedTest
+  @CsvSource({"--stream=cart, --stream", "--json, --json", "--dir=DIR, --dir"})
+  void optionBeforeASubcommandIsAUsageError(String option, String name) {
+    assertThat(runCommand("log " + option + " append x --dir=DIR")).isEqualTo(2);
+    assertThat(errors.toString()).contains(name + " is an option of 'sunlog log' here");
+  }
+
   @Test
   void everyCommandWithJsonPrintsAUsageErrorAsJson() {
     for (CommandLine command : listCommands(SunlogCommand.createCommandLine()).toList()) {
