@@ -276,7 +276,10 @@ final class FeedReader implements AutoCloseable {
             (request.getFrom() == 0 ? "with event, from defaults to " : "from is ")
                 + from
                 + ", but the first index kept is "
-                + nextIndex)
+                + nextIndex
+                + (gap.hasNextLostIndex()
+                    ? "; a restore or recovery has lost the entries from " + gap.getNextLostIndex()
+                    : ""))
         .setLogPage(gap);
   }
 

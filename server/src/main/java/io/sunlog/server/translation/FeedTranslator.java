@@ -341,6 +341,11 @@ public final class FeedTranslator {
     for (IndexSet.Range lost : lostIndexes.ranges()) {
       if (lost.first() <= fromIndex && fromIndex <= lost.last()) {
         gap.setLostAfter(lost.first() - 1).setLostThrough(lost.last());
+        break;
+      }
+      if (fromIndex < lost.first() && lost.first() < nextIndex) {
+        gap.setNextLostIndex(lost.first());
+        break;
       }
     }
     return gap;
