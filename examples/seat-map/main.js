@@ -1,11 +1,14 @@
 // index.html?event=E&replicas=URL,URL[#token=T] shows the live seats of the event E.
 
-import { Cluster, Refusal } from "./seat-stream.js";
+import { Cluster, Refusal, SILENCE_TIMEOUT_MS } from "./seat-stream.js";
 import { SeatView } from "./seat-view.js";
 
 const MAX_RANGE_SEATS = 100_000;
 const STALE_READ = { max_staleness_ms: 3_600_000 };
 const RETRY_DELAY_MS = 1000;
+/** A heartbeat is due after 2 s. */
+const LIVE_TIMEOUT_MS = 3000;
+const STATUS_INTERVAL_MS = 250;
 
 const query = new URLSearchParams(location.search);
 const eventId = query.get("event");
@@ -14,6 +17,14 @@ const token = new URLSearchParams(location.hash.slice(1)).get("token");
 const cluster = new Cluster((query.get("replicas") ?? "").split(","), token);
 const view = new SeatView(document.getElementById("sections"));
 let lastEventId = "";
+/** The log index of the drawn seats. */
+let drawnIndex = 0;
+/** The drawn seats include every write that was acknowledged before this time. */
+let confirmedTimeMs = 0;
+/** The time of the present stream's last message, or 0. */
+let messageTimeMs = 0;
+/** The status while no seats are drawn. */
+let emptyStatus = ["reconnecting", "Connecting"];
 
 function showStatus(state, text) {
   const status = document.getElementById("status");
@@ -23,7 +34,18 @@ function showStatus(state, text) {
   }
 }
 
-async function loadSections(parameters) {
+function updateStatus() {
+  if (view.seatCount === 0) {
+    showStatus(...emptyStatus);
+  } else if (Date.now() - messageTimeMs < LIVE_TIMEOUT_MS) {
+    showStatus("live", `Live, from ${cluster.url}`);
+  } else {
+    const ageSeconds = Math.ceil((Date.now() - confirmedTimeMs) / 1000);
+    showStatus("reconnecting", `Reconnecting. The map is up to ${ageSeconds} s old`);
+  }
+}
+
+async function readSections(parameters) {
   const sections = [];
   let pageToken = "";
   do {
@@ -31,63 +53,90 @@ async function loadSections(parameters) {
     sections.push(...page.sections);
     pageToken = page.next_page_token;
   } while (pageToken);
-  view.setSections(sections);
+  return sections;
 }
 
 async function followSeats() {
   for await (const { event, id, data } of cluster.streamSeats(eventPath, lastEventId)) {
+    const arrivalTimeMs = Date.now();
     if (event === "snapshot") {
-      if (data.states.length !== view.seatCount) {
-        await loadSections({});
-      }
+      // It can be of a new event with this id, which has other sections and as many seats.
+      view.setSections(await readSections({}));
       view.setStates(data.states);
     } else if (event === "change") {
       view.applyChange(data);
     }
     lastEventId = id ?? lastEventId;
-    showStatus("live", `Live, from ${cluster.url}`);
+    drawnIndex = data?.index ?? drawnIndex;
+    messageTimeMs = arrivalTimeMs;
+    // A replica that lags further ends the stream.
+    confirmedTimeMs = arrivalTimeMs - SILENCE_TIMEOUT_MS;
+    updateStatus();
   }
 }
 
 /** Without a leader there is no stream, but a replica still has the seats. */
 async function showStaleSeats() {
-  await loadSections(STALE_READ);
-  let states = "";
-  let stalenessMs = 0;
-  for (let from = 0; from < view.seatCount; from += MAX_RANGE_SEATS) {
-    const range = await cluster.readJson(`${eventPath}/seats`, { ...STALE_READ, from });
-    states += range.states;
-    stalenessMs = Math.max(stalenessMs, range.staleness_ms ?? 0);
+  const startTimeMs = Date.now();
+  const sections = await readSections(STALE_READ);
+  const seatCount = sections.reduce((sum, section) => sum + section.seats, 0);
+  const ranges = [];
+  for (let from = 0; from < seatCount; from += MAX_RANGE_SEATS) {
+    ranges.push(await cluster.readJson(`${eventPath}/seats`, { ...STALE_READ, from }));
   }
-  view.setStates(states);
-  showStatus("reconnecting", `Reconnecting. The map is up to ${Math.ceil(stalenessMs / 1000)} s old`);
+  const index = Math.min(...ranges.map((range) => range.index));
+  if (index > drawnIndex) {
+    view.setSections(sections);
+    view.setStates(ranges.map((range) => range.states).join(""));
+    drawnIndex = index;
+    lastEventId = "";
+  }
+  const stalenessMs = Math.max(...ranges.map((range) => range.staleness_ms ?? 0));
+  confirmedTimeMs = Math.max(confirmedTimeMs, startTimeMs - stalenessMs);
+  updateStatus();
+}
+
+function ignoreRefusal(failure) {
+  if (!(failure instanceof Refusal)) {
+    throw failure;
+  }
 }
 
 async function watchEvent() {
   document.title = document.getElementById("title").textContent = eventId;
-  showStatus("reconnecting", "Connecting");
-  for (;;) {
+  updateStatus();
+  const statusTimer = setInterval(updateStatus, STATUS_INTERVAL_MS);
+  for (let wasLive = false; ; ) {
     try {
-      if (!lastEventId) {
-        await showStaleSeats().catch(() => {});
+      if (!wasLive) {
+        await showStaleSeats().catch(ignoreRefusal);
       }
       await followSeats();
     } catch (failure) {
-      if (failure instanceof Refusal && failure.outcome === "invalid") {
+      // not_found means a wrong path in this replica's address.
+      if (failure instanceof Refusal && failure.outcome === "invalid" && failure.reason !== "not_found") {
+        clearInterval(statusTimer);
         showStatus("failed", failure.message);
         return;
       } else if (failure instanceof Refusal && failure.outcome === "rejected") {
         view.setSections([]);
         lastEventId = "";
-        showStatus("absent", "The event does not exist");
-      } else if (lastEventId || view.seatCount === 0) {
-        showStatus("reconnecting", `Reconnecting after: ${failure.message}`);
+        drawnIndex = failure.index ?? drawnIndex;
+        emptyStatus = ["absent", "The event does not exist"];
+      } else {
+        emptyStatus = ["reconnecting", `Reconnecting after a failure of ${cluster.url}: ${failure.message}`];
       }
     }
+    wasLive = messageTimeMs > 0;
+    messageTimeMs = 0;
+    updateStatus();
     cluster.selectNextReplica();
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS * (0.1 + Math.random())));
   }
 }
+
+// The token is read only at the start.
+addEventListener("hashchange", () => location.reload());
 
 if (eventId && query.get("replicas")) {
   watchEvent();

@@ -3,7 +3,7 @@
 // EventSource would do for one replica. fetch also shows the heartbeats, so a replica that hangs is
 // noticed, and it can send the token in a header.
 
-const SILENCE_TIMEOUT_MS = 6000;
+export const SILENCE_TIMEOUT_MS = 6000;
 
 export class Cluster {
   #urls;
@@ -11,7 +11,7 @@ export class Cluster {
   #urlIndex = 0;
 
   constructor(urls, token) {
-    this.#urls = urls;
+    this.#urls = urls.map(normalizeUrl);
     this.#headers = token ? { authorization: `Bearer ${token}` } : {};
   }
 
@@ -59,8 +59,7 @@ export class Cluster {
   }
 
   async #fetchOk(path, signal) {
-    // A cached answer would have the staleness_ms of an earlier read.
-    const response = await fetch(this.url + path, { headers: this.#headers, signal, cache: "no-store" });
+    const response = await fetch(this.url + path, { headers: this.#headers, signal });
     if (!response.ok) {
       throw new Refusal(await response.json());
     }
@@ -73,7 +72,15 @@ export class Refusal extends Error {
   constructor(response) {
     super(response.message ?? response.reason);
     this.outcome = response.outcome;
+    this.reason = response.reason;
+    this.index = response.index;
   }
+}
+
+/** Accepts an address as an address bar shows it: without a scheme, or with a final slash. */
+function normalizeUrl(text) {
+  const url = text.trim().replace(/\/+$/, "");
+  return url.includes("://") ? url : `${location.protocol}//${url}`;
 }
 
 function parseEvent(block) {

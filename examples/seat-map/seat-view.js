@@ -7,6 +7,7 @@ export class SeatView {
   #container;
   #colors;
   #cellPixels = 1;
+  #sectionsJson = "";
   /** The canvas and the position of each seat. */
   #cells = [];
   #states = [];
@@ -22,7 +23,13 @@ export class SeatView {
     return this.#cells.length;
   }
 
+  /** Keeps the drawn seats if the sections are unchanged. */
   setSections(sections) {
+    const sectionsJson = JSON.stringify(sections);
+    if (sectionsJson === this.#sectionsJson) {
+      return;
+    }
+    this.#sectionsJson = sectionsJson;
     const seatCount = sections.reduce((sum, section) => sum + section.seats, 0);
     this.#cellPixels = seatCount > 20_000 ? 4 : seatCount > 2000 ? 8 : 18;
     this.#cells = [];

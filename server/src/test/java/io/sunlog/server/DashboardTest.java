@@ -131,6 +131,41 @@ class DashboardTest extends BrowserFixture {
         .containsPattern("A sale is open in east. Its writes are predicted to take 149.ms");
   }
 
+  /** OTHER-390. */
+  @Test
+  void reasonOfAMoveNamesTheDemandAtTheNewLeader() throws Exception {
+    cluster = new MonitoredCluster(TestConfigurations.createCluster(directory, 1));
+    cluster.startCluster();
+    browser.get(cluster.getUrl(0));
+
+    assertThat(
+            browser.executeAsyncScript(
+                """
+                const move = {
+                  previous_leader: 'a', leader: 'b', age_seconds: 1, predicted_gain_ms: 50,
+                  demand: [
+                    {region: 'east', reads_per_second: 70, writes_per_second: 0},
+                    {region: 'west', reads_per_second: 0, writes_per_second: 30},
+                  ],
+                };
+                const decisions = ['large gain', 'manual move'].map((reason) => ({...move, reason}));
+                const model = {
+                  status: {policy: {}, elections: [], announcements: []},
+                  replicas: [{id: 'a', region: 'east'}, {id: 'b', region: 'west'}],
+                  controller: {explanation: {decisions}, age_seconds: 0},
+                  getReplicaColor: () => 'red',
+                };
+                Promise.all([import('/assets/changes.js'), import('/assets/dom.js')]).then(([changes, dom]) => {
+                  const panel = document.createElement('div');
+                  dom.updateChildren(panel, changes.renderChanges(model));
+                  arguments[0](panel.textContent);
+                });
+                """))
+        .asString()
+        .containsPattern("large gain, with 100.?% of the writes and 0.?% of the reads in west")
+        .contains("Reason: manual move.");
+  }
+
   @Test
   void securedReplicaAsksForAToken() throws Exception {
     Instant expiry = Instant.now().plus(Duration.ofHours(5)).truncatedTo(ChronoUnit.SECONDS);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(180)
 class SeatMapPageTest extends BrowserFixture {
   private static final String EVENT_PATH = "/v1/events/" + MonitoredCluster.EVENT_ID;
+  private static final String AGE_STATUS = "Reconnecting. The map is up to \\d+ s old";
   private static final String HELD_COLOR = "249,168,37";
   private static final String SOLD_COLOR = "21,101,192";
 
@@ -69,9 +70,64 @@ class SeatMapPageTest extends BrowserFixture {
 
     cluster.stopReplica(1);
     browser.get(pageUrl);
-    waitUntil(
-        () -> assertThat(readText("#status")).matches("Reconnecting. The map is up to \\d+ s old"));
+    waitUntil(() -> assertThat(readText("#status")).matches(AGE_STATUS));
     assertThat(readCounts()).containsExactly("9", "2", "1", "0");
+  }
+
+  /** WRONG-330. */
+  @Test
+  void showsAGrowingAgeAfterItHasBeenLive() {
+    for (int replica = 0; replica < 3; replica++) {
+      cluster.stopReplica(replica);
+    }
+
+    waitUntil(() -> assertThat(readText("#status")).matches(AGE_STATUS));
+    String status = readText("#status");
+    waitUntil(() -> assertThat(readText("#status")).matches(AGE_STATUS).isNotEqualTo(status));
+    assertThat(readCounts()).containsExactly("10", "0", "0", "0");
+  }
+
+  /** WRONG-330. The page is disconnected, so it gets only a snapshot of the new event. */
+  @Test
+  void showsTheSectionsOfAnEventThatWasCreatedAgain() throws Exception {
+    browser.get(pageUrl.replace("," + cluster.getUrl(0), ""));
+    waitUntil(() -> assertThat(readText("#status")).startsWith("Live"));
+    cluster.stopReplica(2);
+    cluster.sendWrite(0, EVENT_PATH + "/delete", "'force':true");
+    cluster.sendWrite(
+        0,
+        "/v1/events",
+        "'event_id':'%s','sections':[{'name':'box','seats':4},{'name':'floor','seats':6}]"
+            .formatted(MonitoredCluster.EVENT_ID));
+    cluster.sendWrite(0, EVENT_PATH + "/orders", "'buyer':'ben','seats':[3]");
+    cluster.startReplica(2);
+
+    waitUntil(() -> assertThat(readText("#status")).startsWith("Live"));
+    waitUntil(() -> assertThat(readCounts()).containsExactly("9", "0", "1", "0"));
+    assertThat(readText("figure:first-child figcaption")).isEqualTo("box");
+  }
+
+  /** OTHER-390. */
+  @Test
+  void skipsAWrongPathAndAcceptsAnAddressAsAnAddressBarShowsIt() {
+    String addresses =
+        cluster.getUrl(0) + "/typo," + cluster.getUrl(1).replace("http://", "") + "/";
+    browser.get(pageUrl.replaceFirst("replicas=.*", "replicas=" + addresses));
+
+    waitUntil(() -> assertThat(readText("#status")).isEqualTo("Live, from " + cluster.getUrl(1)));
+  }
+
+  /** WRONG-332. The index stands for the whole body, with its staleness and clock token. */
+  @Test
+  void browserDoesNotReuseTheBodyOfAnUnchangedRange() throws Exception {
+    String script =
+        "fetch(arguments[0]).then((answer) => answer.json()).then((body) =>"
+            + " arguments[1](body.index))";
+    String url = cluster.getUrl(0) + EVENT_PATH + "/seats";
+    long firstIndex = (Long) browser.executeAsyncScript(script, url);
+    cluster.sendTraffic(0);
+
+    assertThat((Long) browser.executeAsyncScript(script, url)).isGreaterThan(firstIndex);
   }
 
   @Test

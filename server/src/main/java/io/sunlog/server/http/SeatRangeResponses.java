@@ -25,8 +25,11 @@ final class SeatRangeResponses {
   /** The JSON ends with the states, and then these bytes. */
   private static final byte[] JSON_END = "\"}\n".getBytes(US_ASCII);
 
+  /**
+   * A cache that revalidated a stored body would return its old staleness and clock token as new.
+   */
   private static final String CACHE_HEADERS =
-      "\r\ncache-control: private, no-cache\r\nvary: accept-encoding, origin\r\netag: W/";
+      "\r\ncache-control: no-store\r\nvary: accept-encoding, origin\r\netag: W/";
 
   /** Compressing a map takes ten times as long as the rest of its read. */
   private static final Cache<String, byte[]> COMPRESSED_STATES =

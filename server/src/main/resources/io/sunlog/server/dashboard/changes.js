@@ -2,11 +2,14 @@
 
 import { createNode } from './dom.js';
 import { formatDuration, formatList, formatMillis, formatPercent } from './format.js';
-import { findBusiest } from './model.js';
+import { sumValues } from './model.js';
 import { renderName, renderReplicaName } from './panels.js';
 
 /** An older explanation is marked as out of date. */
 const MAX_EXPLANATION_AGE_SECONDS = 5;
+
+/** Below this many operations a second, a share is the decayed remainder of earlier demand. */
+const MIN_DESCRIBED_RATE = 1;
 
 export function renderChanges(model) {
   const { explanation, age_seconds: ageSeconds } = model.controller ?? {};
@@ -110,10 +113,23 @@ function renderOpenSale(model, sale) {
   );
 }
 
+/** A write gains more from a near leader than a read, so the busiest region can be another. */
+function describeLeaderDemand(model, { leader, demand }) {
+  const region = model.replicas.find((replica) => replica.id === leader)?.region;
+  const local = demand.find((entry) => entry.region === region);
+  const shares = ['writes', 'reads'].flatMap((kind) => {
+    const getKindRate = (entry) => entry?.[`${kind}_per_second`] ?? 0;
+    const total = sumValues(demand, getKindRate);
+    return total >= MIN_DESCRIBED_RATE
+      ? [`${formatPercent(getKindRate(local) / total)} of the ${kind}`]
+      : [];
+  });
+  return shares.length > 0 && `, with ${formatList(shares)} in ${region}`;
+}
+
 function renderDecision(model, decision, extraAgeSeconds) {
   const movesLeader = decision.leader !== decision.previous_leader;
   const changesQuorum = decision.replication_quorum !== decision.previous_replication_quorum;
-  const busiest = findBusiest(decision.demand);
   const observed = decision.observed_gain_ms;
   return createNode(
     'li',
@@ -142,7 +158,7 @@ function renderDecision(model, decision, extraAgeSeconds) {
       'p',
       { class: 'muted' },
       `Reason: ${decision.reason}`,
-      busiest && `, with ${formatPercent(busiest.share)} of the demand in ${busiest.region}`,
+      decision.reason !== 'manual move' && describeLeaderDemand(model, decision),
       '.',
       createNode('br', {}),
       `Predicted gain ${formatMillis(decision.predicted_gain_ms)}`,

@@ -1,0 +1,15 @@
+# OTHER-390: the dashboard names the wrong region, and a slash ends the seat map
+
+Found by an independent tester in Chromium (a model).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A move to Frankfurt had the reason "70% of the demand in tokyo" | The page named the region with the most operations, but a write gains more than a read | It gives the new leader's region's shares of writes and of reads, and none for a manual move or an idle cluster |
+| An address with a final slash ended the map, and one without a scheme gave a JSON error | Addresses were concatenated as typed, and every `invalid` was final | They are normalized, and `not_found` selects the next replica |
+| "Live" lasted 6 s after the source stopped | It ended only with the connection | It ends after 3 s, one missed heartbeat |
+| A paused first replica cost 12 s; the map blinked in an outage | It got both a stale read and a stream; sections were cleared before the states arrived | A timeout selects the next replica; both are drawn together |
+| A new `#token` needed a reload; the legend broke within its items | | The page reloads itself; items wrap whole |
+
+Unchanged: the map shows no cancellation, which the stream does not carry. The dashboard quotes the browser's error, can advise about links for half a second after a kill, and shows the quorum as it alternates between equally near followers.
+
+**Tests.** `DashboardTest.reasonOfAMoveNamesTheDemandAtTheNewLeader` and `SeatMapPageTest.skipsAWrongPathAndAcceptsAnAddressAsAnAddressBarShowsIt`.
