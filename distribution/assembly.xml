@@ -85,9 +85,17 @@
         <include>deploy/monitoring/**</include>
         <include>deploy/systemd/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
+        <include>journal/*.md</include>
+        <include>models/README.md</include>
+        <include>tools/*/README.md</include>
         <include>topologies/**</include>
         <include>workloads/**</include>
       </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>

@@ -1,12 +1,11 @@
 import { setTimeout as sleep } from 'node:timers/promises';
-import type { Credentials } from './endpoint.js';
 import { FEED_VERSION, ROUTES } from './generated/routes.js';
 import { copyFields, encodeRequest, type Fields } from './http-request.js';
 import { createUnknown, describeFailure, getOrThrow, type Envelope } from './results.js';
 import { Router } from './router.js';
 import { followSeats, type SeatStreamOptions, type SeatUpdate } from './seat-stream.js';
 import { Session } from './session.js';
-import type { Methods, Ok, Operation, Request, Result, Unknown } from './types.js';
+import type { Credentials, Methods, Ok, Operation, Request, Result, Unknown } from './types.js';
 
 const MAX_WAITING_REQUESTS = 16_384;
 const MAX_TIMER_MS = 2 ** 31 - 1;

@@ -4,6 +4,7 @@ import { ClockTokens, readClocks } from './clock-tokens.js';
 import type { ClusterStatus, ClusterTracker } from './cluster-tracker.js';
 import { appendQuery, type HttpRequest } from './http-request.js';
 import { createUnknown, SunlogError, type Envelope } from './results.js';
+import type { Credentials } from './types.js';
 
 const PROBE_INTERVAL_MS = 1_000;
 const PROBE_TIMEOUT_MS = 4_000;
@@ -14,13 +15,6 @@ const STATUS_PATH = '/v1/status';
 
 export const STATUS_REQUEST: HttpRequest = { method: 'GET', path: `${STATUS_PATH}?cached=true` };
 export const WRONG_CLUSTER = 'wrong_cluster';
-
-export interface Credentials {
-  /** A token of a secured cluster. */
-  token?: string;
-  /** The PEM of the cluster's certificate authority. Default: the authorities of Node.js. */
-  ca?: string;
-}
 
 /** A request in flight. */
 export interface Exchange<Response> {

@@ -1,7 +1,8 @@
 import { ClusterTracker } from './cluster-tracker.js';
-import { Endpoint, STATUS_REQUEST, WRONG_CLUSTER, type Credentials, type Exchange } from './endpoint.js';
+import { Endpoint, STATUS_REQUEST, WRONG_CLUSTER, type Exchange } from './endpoint.js';
 import type { HttpRequest } from './http-request.js';
 import { createUnknown, describeFailure, type Envelope } from './results.js';
+import type { Credentials } from './types.js';
 
 const FAILOVER_DELAY_MS = 1_000;
 const ATTEMPT_TIMEOUT_MS = 8_000;

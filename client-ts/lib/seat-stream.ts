@@ -57,7 +57,11 @@ export class SeatStates {
   }
 }
 
-/** Resumes at the next endpoint after a failure. Throws `SunlogError` for a refusal or a deleted event. */
+/**
+ * Resumes at the next endpoint after a failure. Throws `SunlogError` for a refusal or a deleted event.
+ *
+ * @internal Its declaration would make the package's types need those of Node.js.
+ */
 export async function* followSeats(
   router: Router,
   eventId: string,

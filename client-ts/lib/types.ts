@@ -4,6 +4,13 @@ import type { components, operations } from './generated/schema.js';
 /** The API's messages by name, such as `Schemas['LogEntry']`. */
 export type Schemas = components['schemas'];
 
+export interface Credentials {
+  /** A token of a secured cluster. */
+  token?: string;
+  /** The PEM of the cluster's certificate authority. Default: the authorities of Node.js. */
+  ca?: string;
+}
+
 export type Operation = keyof typeof ROUTES;
 
 type Json<Message> = Message extends { content: { 'application/json': infer Body } } ? Body : {};

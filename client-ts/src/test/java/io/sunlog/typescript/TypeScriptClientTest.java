@@ -67,6 +67,9 @@ class TypeScriptClientTest {
         echo '{"type": "module"}' > package.json
         npm install --offline --no-audit --no-fund ../sunlog-client-*.tgz
         ../node_modules/.bin/tsc --noEmit --strict --skipLibCheck --module nodenext types.ts
+        # A new project has no @types/node.
+        ../node_modules/.bin/tsc --noEmit --strict --module nodenext --typeRoots absent \\
+          node_modules/@sunlog/client/dist/index.d.ts
         """);
     try (var _ =
         new SunlogGateway(
