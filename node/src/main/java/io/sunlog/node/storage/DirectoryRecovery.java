@@ -115,7 +115,7 @@ final class DirectoryRecovery {
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }
-    long expiryIndex = FeedRecovery.recoverExpiryIndex(fileSystem, feedVersion);
+    FeedRecovery.convertDeletedPrefix(fileSystem, feedVersion);
     IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
 
@@ -149,13 +149,7 @@ final class DirectoryRecovery {
           index,
           lacksSnapshot ? position : null,
           new Feed(
-              fileSystem,
-              options,
-              feedSegments,
-              detachedFeed,
-              absentIndexes,
-              expiryIndex,
-              position.index()),
+              fileSystem, options, feedSegments, detachedFeed, absentIndexes, 1, position.index()),
           detachedFeed);
     } catch (IOException e) {
       writer.close();

@@ -61,14 +61,14 @@ final class FeedRecovery {
   }
 
   /**
-   * Returns the first index that a directory of the earlier {@code version} had not deleted, or 1.
-   * It saved the deleted indexes as absent, although a peer may store them, so they become a gap.
-   * Before version 3 no file tells them from skipped ones, which the peers' reports then restore.
+   * A directory of the earlier {@code version} saved its deleted indexes as absent, although a peer
+   * may store them, so they become a gap to fetch. Before version 3 no file tells them from skipped
+   * ones, which the peers' reports then restore.
    */
-  static long recoverExpiryIndex(FileSystem fileSystem, int version) throws IOException {
+  static void convertDeletedPrefix(FileSystem fileSystem, int version) throws IOException {
     boolean hasFile = fileSystem.listFiles().contains(RetainedIndexFile.NAME);
     if (!hasFile && version >= RetainedIndexFile.FIRST_FORMAT_VERSION) {
-      return 1;
+      return;
     }
     IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
     long index = absent.findNextExcluded(RetainedIndexFile.readIndex(fileSystem));
@@ -79,7 +79,6 @@ final class FeedRecovery {
     if (hasFile) {
       fileSystem.deleteFile(RetainedIndexFile.NAME);
     }
-    return index;
   }
 
   /**

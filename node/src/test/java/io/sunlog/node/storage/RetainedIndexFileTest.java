@@ -20,7 +20,7 @@ class RetainedIndexFileTest {
     FileSystem directory = LocalFileSystem.open(path);
     AbsentIndexFile.writeIndexes(directory, IndexSet.ofRange(1, 49));
 
-    long expiryIndex = FeedRecovery.recoverExpiryIndex(directory, 2);
+    FeedRecovery.convertDeletedPrefix(directory, 2);
     IndexSet absent = FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100));
 
     try (Feed feed =
@@ -30,14 +30,14 @@ class RetainedIndexFileTest {
             List.of(),
             new DetachedFeed(directory, List.of()),
             absent,
-            expiryIndex,
+            1,
             100)) {
       assertThat(feed.readRecords(49, 1, 1)).isEqualTo(new FeedReadResult.Missing(1, 100));
     }
   }
 
   @Test
-  void deletedPrefixIsAnExpiredGapThatAPeerMayStore(@TempDir Path path) throws IOException {
+  void deletedPrefixIsAGapThatAPeerMayStore(@TempDir Path path) throws IOException {
     FileSystem directory = LocalFileSystem.open(path);
     AbsentIndexFile.writeIndexes(
         directory, IndexSet.ofRange(1, 49).withIndexes(IndexSet.ofRange(70, 79)));
@@ -46,8 +46,8 @@ class RetainedIndexFileTest {
       file.publishAs(RetainedIndexFile.NAME);
     }
 
-    for (long expectedExpiryIndex : new long[] {50, 1}) {
-      long expiryIndex = FeedRecovery.recoverExpiryIndex(directory, 3);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      FeedRecovery.convertDeletedPrefix(directory, 3);
       IndexSet absent = FeedRecovery.recoverAbsentIndexes(directory, new LogPosition(1, 100));
       try (Feed feed =
           new Feed(
@@ -56,11 +56,11 @@ class RetainedIndexFileTest {
               List.of(),
               new DetachedFeed(directory, List.of()),
               absent,
-              expiryIndex,
+              1,
               100)) {
         assertThat(feed.readRecords(49, 1, 1)).isEqualTo(new FeedReadResult.Missing(1, 100));
         assertThat(feed.getCoverage().absent()).isEqualTo(IndexSet.ofRange(70, 79));
-        assertThat(feed.getCoverage().expiryIndex()).isEqualTo(expectedExpiryIndex);
+        assertThat(feed.getCoverage().expiryIndex()).isEqualTo(1);
       }
       assertThat(directory.listFiles()).doesNotContain(RetainedIndexFile.NAME);
     }

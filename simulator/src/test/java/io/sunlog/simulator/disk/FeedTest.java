@@ -109,7 +109,7 @@ class FeedTest {
   /** Version 2 converted a directory's identity, but recorded no absent indexes. */
   @ParameterizedTest(name = "converted by version 2: {0}")
   @ValueSource(booleans = {false, true})
-  void indexesThatADirectoryOfVersion1HasDeletedAreAnExpiredGap(boolean converted)
+  void indexesThatADirectoryOfVersion1LacksAreMissingAtEveryStart(boolean converted)
       throws IOException {
     try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
       fixture.appendFeed(50, 60);
@@ -120,10 +120,10 @@ class FeedTest {
       disk.deleteFile("absent-indexes");
     }
 
-    for (long expectedExpiryIndex : new long[] {50, 1}) {
+    for (int startCount = 0; startCount < 2; startCount++) {
       try (StorageFixture fixture = new StorageFixture(disk, createOptions(512))) {
-        assertThat(fixture.storage.getFeedCoverage().expiryIndex()).isEqualTo(expectedExpiryIndex);
-        assertThat(fixture.storage.getFeedCoverage().getGaps()).isEqualTo(IndexSet.ofRange(1, 49));
+        assertThat(fixture.storage.getFeedCoverage().getMissing())
+            .isEqualTo(IndexSet.ofRange(1, 49));
         assertThat(fixture.storage.readFeed(49, 1, 1)).isInstanceOf(FeedReadResult.Missing.class);
       }
     }
