@@ -162,8 +162,22 @@ record HeartbeatExchange(
     if (peerMillis != ReportedLogTimes.UNKNOWN
         && heartbeat.lastPosition().equals(log.getLastPosition())
         && (fromLeader || !terms.hasRecentLeaderMessage())) {
-      log.adoptLogTime(peerMillis, fromLeader);
+      log.adoptLogTime(fromLeader ? peerMillis : boundLogTime(sender, peerMillis), fromLeader);
     }
+  }
+
+  /**
+   * Returns the log time that the follower {@code sender} proves with its {@code peerMillis}. Its
+   * clock may be fast, so the time since it last heard a leader counts only as far as {@code f + 1}
+   * peers report it.
+   */
+  private long boundLogTime(int sender, long peerMillis) {
+    long sharedMillis = peers.getLogTimes().findSharedLogTime(log.getLastPosition());
+    long silenceNanos = peers.getLeaderSilenceNanos(sender);
+    // A reply reports no longer silence than this.
+    return silenceNanos < Timeouts.MAX_LEASE_NANOS
+        ? Math.max(sharedMillis, peerMillis - Math.ceilDiv(silenceNanos, Timeouts.MILLISECOND))
+        : sharedMillis;
   }
 
   private void sendHeartbeat() {

@@ -3,6 +3,8 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_FREE;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_HELD;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -13,6 +15,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.cluster.SimulatedTopology;
 import java.time.Duration;
@@ -79,6 +82,43 @@ class LogTimeTest extends Scenario {
             envelope.sender() == GATEWAY && envelope.message() instanceof Message.VoteRequest);
     applyToReplicas(SimulatedReplica::restartProcess, LEADER, SUCCESSOR);
     assertThat(awaitElection()).isNotEqualTo(GATEWAY);
+    assertHoldEndsOnTime();
+  }
+
+  /** WRONG-400. */
+  @Test
+  void fastFollowerThatOutlastsAnOutageAloneShortensNoHold() {
+    cluster.runFor(ofSeconds(1));
+    network.dropMessages(
+        envelope ->
+            envelope.sender() == GATEWAY && envelope.message() instanceof Message.VoteRequest);
+    applyToReplicas(SimulatedReplica::killProcess, LEADER, SUCCESSOR);
+    accelerateClocks(10, GATEWAY);
+    cluster.runFor(ofSeconds(20));
+
+    applyToReplicas(SimulatedReplica::startProcess, LEADER, SUCCESSOR);
+    cluster.runFor(ofSeconds(1));
+    getReplica(GATEWAY).killProcess();
+
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  @Test
+  void outageThatTwoReplicasOutlastUsesUpAHoldsTime() {
+    cluster.runFor(ofSeconds(1));
+    Rule votes = network.dropMessages(hasType(Message.VoteRequest.class));
+    getReplica(LEADER).killProcess();
+    cluster.runFor(ofSeconds(15));
+    getReplica(LEADER).startProcess();
+    cluster.runFor(ofSeconds(1));
+
+    network.dropMessages(isFrom(SUCCESSOR, GATEWAY).and(hasType(Message.VoteRequest.class)));
+    getReplica(SUCCESSOR).restartProcess();
+    getReplica(GATEWAY).killProcess();
+    votes.releaseMessages();
+
+    assertThat(awaitElection()).isEqualTo(LEADER);
+    getReplica(GATEWAY).startProcess();
     assertHoldEndsOnTime();
   }
 

@@ -1,5 +1,6 @@
 package io.sunlog.core.state.peer;
 
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.Observation;
@@ -53,6 +54,14 @@ public final class LogTimeBounds {
 
   ReportedLogTimes getReported() {
     return reported;
+  }
+
+  /**
+   * Returns the latest log time that {@code f + 1} peers have reported with their logs at {@code
+   * position}, or {@link ReportedLogTimes#UNKNOWN}.
+   */
+  public long findSharedLogTime(LogPosition position) {
+    return reported.findSharedLogTime(position);
   }
 
   /** Records the log time at which {@code peer} answered a heartbeat sent at {@code sentNanos}. */

@@ -2,6 +2,8 @@ package io.sunlog.core.state.peer;
 
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.state.context.ReplicaContext;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,17 @@ public final class ReportedLogTimes {
       replyMillis[peer] = UNKNOWN;
     }
     return replyMillis[peer];
+  }
+
+  /** See {@link LogTimeBounds#findSharedLogTime}. */
+  long findSharedLogTime(LogPosition position) {
+    return IntStream.range(0, logEnds.length)
+        .filter(peer -> logEnds[peer] instanceof LogEnd end && end.position().equals(position))
+        .mapToObj(peer -> replyMillis[peer])
+        .sorted(Comparator.reverseOrder())
+        .skip(context.getMembership().getToleratedFailures())
+        .findFirst()
+        .orElse(UNKNOWN);
   }
 
   void recordReply(int peer, long sentNanos, long logTimeMillis) {
