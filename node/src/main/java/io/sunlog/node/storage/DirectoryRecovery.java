@@ -149,7 +149,7 @@ final class DirectoryRecovery {
           index,
           lacksSnapshot ? position : null,
           new Feed(
-              fileSystem, options, feedSegments, detachedFeed, absentIndexes, 1, position.index()),
+              fileSystem, options, feedSegments, detachedFeed, absentIndexes, position.index()),
           detachedFeed);
     } catch (IOException e) {
       writer.close();

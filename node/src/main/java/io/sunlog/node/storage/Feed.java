@@ -66,7 +66,7 @@ final class Feed implements Closeable {
 
   private IndexSet storedIndexes = IndexSet.EMPTY;
   private IndexSet absentIndexes;
-  private long expiryIndex;
+  private long expiryIndex = 1;
 
   /** The lower of {@link #committedRetentionIndex} and any pin. It never decreases. */
   private long retentionIndex = 1;
@@ -98,7 +98,6 @@ final class Feed implements Closeable {
       List<FeedSegment> recovered,
       DetachedFeed detached,
       IndexSet absentIndexes,
-      long expiryIndex,
       long lastIndex)
       throws IOException {
     this.fileSystem = fileSystem;
@@ -113,7 +112,6 @@ final class Feed implements Closeable {
     this.sizeLimitBytes = options.feedRetentionBytes();
     this.lastIndex = lastIndex;
     this.absentIndexes = absentIndexes;
-    this.expiryIndex = Math.min(expiryIndex, lastIndex + 1);
     recovered.forEach(this::addSegment);
     publishCoverage();
     this.usage = createUsage(computeSizeBytes());

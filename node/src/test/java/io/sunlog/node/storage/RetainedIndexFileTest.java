@@ -30,7 +30,6 @@ class RetainedIndexFileTest {
             List.of(),
             new DetachedFeed(directory, List.of()),
             absent,
-            1,
             100)) {
       assertThat(feed.readRecords(49, 1, 1)).isEqualTo(new FeedReadResult.Missing(1, 100));
     }
@@ -56,7 +55,6 @@ class RetainedIndexFileTest {
               List.of(),
               new DetachedFeed(directory, List.of()),
               absent,
-              1,
               100)) {
         assertThat(feed.readRecords(49, 1, 1)).isEqualTo(new FeedReadResult.Missing(1, 100));
         assertThat(feed.getCoverage().absent()).isEqualTo(IndexSet.ofRange(70, 79));

@@ -45,7 +45,7 @@ public final class ReportedLogTimes {
   /** See {@link LogTimeBounds#findSharedLogTime}. */
   long findSharedLogTime(LogPosition position) {
     return IntStream.range(0, logEnds.length)
-        .filter(peer -> logEnds[peer] instanceof LogEnd end && end.position().equals(position))
+        .filter(peer -> logEnds[peer] != null && logEnds[peer].position().equals(position))
         .mapToObj(peer -> replyMillis[peer])
         .sorted(Comparator.reverseOrder())
         .skip(context.getMembership().getToleratedFailures())
