@@ -42,3 +42,10 @@ The epoch's ancestors tell all of these. They are consulted only if the stream d
 
 `ArchiveSimulationTest` runs the real writer step by step on a scripted cluster and a store in memory, with 150 events for each seed. After each pruning it compares the restorable indexes with those before.
 It has no threads, so races between the two threads of the writer, other than at the end of a base, are outside it.
+With the fixes taken out in two groups, it failed in 12 and 6 of 12 seeds.
+
+## Wrong guesses
+
+- `head` was first written only once in 1,024 segments. The script with a lifecycle rule then expired it.
+- The search by time first looked only for clocks that jump ahead. Its tests showed that a slow leader's entries were restored too early, and that a clock which was fast during a backlog gave a wrong index.
+- A writer that pauses just before its head can put that over its successor's, and then fill pruned numbers. After 30 s without an upload it now lists the segments instead of trusting the head.

@@ -16,4 +16,6 @@ The verification used the header from its start. The list showed the last entry'
 
 ## Tests
 
-`PruningTest.verificationReportsDamageButNotWhatWasPrunedMeanwhile`, `TimeSearchTest.listedTimesAreAccepted`. `archive_verify_beside_prune.py` and `archive_listed_time_refused.py` pass.
+`PruningTest.verificationReportsDamageButNotWhatWasPrunedMeanwhile`, `TimeSearchTest.listedTimesAreAccepted`. `archive_listed_time_refused.py` passes.
+
+The mock in `archive_verify_beside_prune.py` sent no `ETag`, and delays each read of a segment by 3 s. Since LOSS-310 such an upload is read back, so the script's set-up timed out. With an `ETag`, as S3 sends it, the script passes, and still fails on 0.1.0.

@@ -21,7 +21,9 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -104,8 +106,8 @@ public final class Admin {
 
   /**
    * Copies a backup file with the retained change feed to {@code output}, in one attempt, and
-   * returns its log index. The source is the nearest ready follower, or else the leader. It blocks,
-   * and needs a gRPC transport.
+   * returns its log index. The source is the nearest ready follower that sends no other backup, or
+   * the leader if none is ready. It blocks, and needs a gRPC transport.
    *
    * @throws SunlogException if the backup is refused or incomplete
    */
@@ -121,15 +123,36 @@ public final class Admin {
     if (!ready || replicas.isEmpty()) {
       throw createTimeout("no replica became ready");
     }
-    Endpoint endpoint =
+    List<ReplicaView> followers =
         replicas.stream()
             .filter(view -> view.status().getReady() && !view.status().getRole().equals("leader"))
-            .findFirst()
-            .orElse(replicas.get(0))
-            .endpoint();
+            .toList();
+    Iterator<ReplicaView> sources =
+        (followers.isEmpty() ? replicas.subList(0, 1) : followers).iterator();
+    while (true) {
+      OptionalLong index =
+          copyBackup(sources.next().endpoint(), request, output, sources.hasNext());
+      if (index.isPresent()) {
+        return index.getAsLong();
+      }
+    }
+  }
+
+  /** Returns empty, having written nothing, if the replica is busy and {@code hasOtherSource}. */
+  private OptionalLong copyBackup(
+      Endpoint endpoint, BackupRequest request, OutputStream output, boolean hasOtherSource)
+      throws IOException, InterruptedException {
     try (BackupStream stream = openBackupStream(endpoint, request, client.getTimeout())) {
+      try {
+        output.write(stream.readNBytes(1));
+      } catch (SunlogException e) {
+        if (hasOtherSource && e.getResponse().getReason().equals("overloaded")) {
+          return OptionalLong.empty();
+        }
+        throw e;
+      }
       stream.transferTo(output);
-      return stream.getIndex();
+      return OptionalLong.of(stream.getIndex());
     } catch (InterruptedIOException e) {
       if (Thread.interrupted()) {
         throw new InterruptedException(e.getMessage());
