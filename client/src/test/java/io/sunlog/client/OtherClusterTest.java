@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.ReplicaStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another cluster takes over the addresses of a client's endpoints. */
 class OtherClusterTest {
@@ -59,6 +60,16 @@ class OtherClusterTest {
     assertThat(ENDPOINTS)
         .filteredOn(endpoint -> tracker.findMismatch(endpoint) != null)
         .containsExactly(ENDPOINTS.get(0));
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-450", withExceptions = AssertionError.class)
+  void newClientDoesNotUseAnotherClusterThatAnswersFirst() {
+    ClusterTracker tracker = new ClusterTracker(ENDPOINTS.size(), null);
+
+    var unused = tracker.recordStatus(ENDPOINTS.get(0), createStatus("trial"));
+
+    assertThat(tracker.findMismatch(ENDPOINTS.get(0))).isNotNull();
   }
 
   private static ReplicaStatus createStatus(String clusterId) {

@@ -96,6 +96,8 @@ class BackupTest {
         assertThat(readOwners(client)).isEqualTo(expectedOwners);
       }
       SunlogClient client = restored.connectAdmin(Transport.HTTP);
+      // Running clients follow only a restored cluster to a new id.
+      assertThat(client.getAdmin().getStatus().get().getValueOrThrow().getRestored()).isTrue();
       assertThat(
               client
                   .getDefaultSession()
