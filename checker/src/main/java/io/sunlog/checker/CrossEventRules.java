@@ -29,12 +29,12 @@ final class CrossEventRules {
       memoryBudgetBytes = routed.entry.getMemoryBudget().getInventoryBytes();
       diskBudgetBytes = routed.entry.getMemoryBudget().getInventoryDiskBytes();
     } else if (routed.entry.hasWrite() && !Requests.isScheduled(routed.entry.getWrite())) {
-      addWrite(routed.entry.getWrite(), routed.eventBytes, routed.addedSize.totalBytes() > 0);
+      addWrite(routed.entry.getWrite(), routed.eventBytes, routed.addedSize);
     }
     size = size.addSize(routed.addedSize);
   }
 
-  private void addWrite(WriteEntry write, long eventBytes, boolean hasGrown) {
+  private void addWrite(WriteEntry write, long eventBytes, ModelledSize addedSize) {
     identityHashes.add(Fingerprints.hashIdentity(write.getClientId(), write.getSequence()));
     Request request = write.getRequest();
     boolean isBudgetReached = size.reachesBudget(eventBytes, memoryBudgetBytes, diskBudgetBytes);
@@ -43,12 +43,21 @@ final class CrossEventRules {
           !isBudgetReached && write.getResult().getReason().equals(InventoryModel.BUDGET_REASON);
       return;
     }
+    boolean hasGrown = addedSize.totalBytes() > 0;
     hasWrongBudgetVerdict |=
-        isBudgetReached && (isLimitedByBudget(request) || (mayCreateItems(request) && hasGrown));
+        isBudgetReached
+            && (isLimitedByBudget(request)
+                || (mayCreateItems(request) && hasGrown)
+                || (request.hasUpdateEvent() && addedSize.indexBytes() > 0));
     if (request.hasCreateEvent()) {
       createdEventCount++;
       createdSeatCount += SeatLayout.countSeats(request.getCreateEvent().getSectionsList());
     } else if (request.hasAddSections()) {
+      // Near the budget, only the model can tell whether the write passes it by too much.
+      hasWrongBudgetVerdict |=
+          size.addSize(addedSize)
+              .reachesBudget(
+                  eventBytes + addedSize.totalBytes(), memoryBudgetBytes, diskBudgetBytes);
       createdSeatCount += SeatLayout.countSeats(request.getAddSections().getSectionsList());
     }
   }

@@ -57,11 +57,23 @@ final class EventModel {
 
   long getModelledBytes() {
     return layoutBytes
-        + (seats.eventCounts.blocked > 0 ? seats.getSeatCount() / 8 : 0)
+        + computeBitmapBytes(seats.layout)
         + 8L * seats.getUsedBlockSeatCount()
-        + channels.getModelledBytes(seats.layout)
         + bookingBytes
         + 16L * expiredHolds.size();
+  }
+
+  /** Returns what {@link #extendLayout} would add to the modelled size. */
+  long computeGrowthBytes(SeatLayout extended) {
+    return computeLayoutBytes(extended)
+        + computeBitmapBytes(extended)
+        - layoutBytes
+        - computeBitmapBytes(seats.layout);
+  }
+
+  private long computeBitmapBytes(SeatLayout layout) {
+    return (seats.eventCounts.blocked > 0 ? layout.getSeatCount() / 8 : 0)
+        + channels.getModelledBytes(layout);
   }
 
   long getDiskBytes() {

@@ -136,6 +136,12 @@ record EventWrite(
         && !parseTime(closesAt).isAfter(parseTime(opensAt))) {
       return createRejection("closes_before_opening");
     }
+    boolean addsSchedule =
+        (event.opensAt + event.closesAt).isEmpty() && !(opensAt + closesAt).isEmpty();
+    boolean addsMembership = event.group == null && !update.getGroup().isEmpty();
+    if (budgetReached && (addsSchedule || addsMembership)) {
+      return createRejection(InventoryModel.BUDGET_REASON);
+    }
     event.opensAt = opensAt;
     event.closesAt = closesAt;
     event.region = update.hasRegion() ? update.getRegion() : event.region;

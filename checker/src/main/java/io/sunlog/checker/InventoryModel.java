@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InventoryModel {
   /** The highest inventory version that the model implements. */
-  public static final int LATEST_VERSION = 3;
+  public static final int LATEST_VERSION = 4;
 
   static final String BUDGET_REASON = "memory_budget_exceeded";
 
@@ -55,6 +55,9 @@ public final class InventoryModel {
   private ModelledSize size = ModelledSize.ZERO;
   private long memoryBudgetBytes = Long.MAX_VALUE;
   private long diskBudgetBytes;
+
+  /** From version 4 on, the events that the running transaction needs; otherwise empty. */
+  private Set<String> transactionEventIds = Set.of();
 
   public InventoryModel() {
     this(seat -> {});
@@ -111,7 +114,13 @@ public final class InventoryModel {
   }
 
   private boolean isBudgetReached(long eventBytes) {
-    return size.reachesBudget(eventBytes, memoryBudgetBytes, diskBudgetBytes);
+    long neededBytes =
+        transactionEventIds.isEmpty() ? eventBytes : sumEventBytes(transactionEventIds);
+    return size.reachesBudget(neededBytes, memoryBudgetBytes, diskBudgetBytes);
+  }
+
+  private long sumEventBytes(Set<String> eventIds) {
+    return eventIds.stream().mapToLong(this::getEventBytes).sum();
   }
 
   /** Executes an expiry of {@code holdIds}, and returns its entry of the change feed. */
@@ -196,7 +205,11 @@ public final class InventoryModel {
       return appendRecord(index, write.getAppendRecord());
     }
     if (write.hasExecuteTransaction()) {
-      return executeTransaction(index, logTimeMillis, Requests.listWrites(write));
+      try {
+        return executeTransaction(index, logTimeMillis, Requests.listWrites(write));
+      } finally {
+        transactionEventIds = Set.of();
+      }
     }
     if (Requests.isGroupWrite(write)) {
       return applyGroupWrite(write);
@@ -235,7 +248,8 @@ public final class InventoryModel {
                     event,
                     index,
                     logTimeMillis,
-                    isBudgetReached(previous.totalBytes()),
+                    isBudgetReached(previous.totalBytes())
+                        && (version >= 4 || !write.hasUpdateEvent()),
                     version >= 2)
                 .applyWrite(write);
     if (write.getUpdateEvent().hasGroup() && Responses.isOk(response)) {
@@ -300,8 +314,7 @@ public final class InventoryModel {
   private boolean exceedsMemory(Set<String> eventIds) {
     return eventIds.size() > 1
         && diskBudgetBytes != 0
-        && size.indexBytes() + eventIds.stream().mapToLong(this::getEventBytes).sum()
-            >= memoryBudgetBytes;
+        && size.indexBytes() + sumEventBytes(eventIds) >= memoryBudgetBytes;
   }
 
   private Response executeTransaction(long index, long logTimeMillis, List<Request> writes) {
@@ -318,6 +331,7 @@ public final class InventoryModel {
         return createAbort(ordinal, createRejection(BUDGET_REASON));
       }
     }
+    transactionEventIds = version >= 4 ? neededIds : Set.of();
     List<EventModel> touched =
         writes.stream()
             .map(Requests::getEventId)
@@ -431,7 +445,14 @@ public final class InventoryModel {
     if (isBudgetReached(event.getModelledBytes())) {
       return createRejection(BUDGET_REASON);
     }
-    event.extendLayout(new SeatLayout(sections, categories));
+    SeatLayout extended = new SeatLayout(sections, categories);
+    long excessBytes = event.computeGrowthBytes(extended) - (12 << 20);
+    if (version >= 4
+        && size.addSize(new ModelledSize(excessBytes, excessBytes, excessBytes))
+            .reachesBudget(event.getModelledBytes(), memoryBudgetBytes, diskBudgetBytes)) {
+      return createRejection(BUDGET_REASON);
+    }
+    event.extendLayout(extended);
     totalSeatCount += seatCount;
     return createOk()
         .setAddedSections(

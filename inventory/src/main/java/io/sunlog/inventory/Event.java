@@ -159,9 +159,13 @@ final class Event {
   }
 
   /** Derives the seats and buyer indexes after {@link #restorePart}. It uses no shared state. */
-  void indexRestoredParts() {
+  void indexRestoredParts(Runnable progress) {
     holds.indexRestoredPages(seats::setOwner);
-    orders.indexRestoredPages((sold, orderId) -> seats.setOwner(sold, -orderId));
+    orders.indexRestoredPages(
+        (sold, orderId) -> {
+          seats.setOwner(sold, -orderId);
+          progress.run();
+        });
     Channels channels = seats.findChannels();
     if (channels != null) {
       channels.getCodes().indexRestoredPages(channels.getCount());
@@ -222,6 +226,13 @@ final class Event {
         + (long) MemoryModel.EXPIRED_HOLD_BYTES * expiredHolds.getCount();
   }
 
+  /** Returns what the {@code extended} plan would add to the modelled size. */
+  long computeGrowthBytes(SeatPlan extended) {
+    return MemoryModel.computeEventBytes(extended)
+        - definitionBytes
+        + seats.computeGrowthBytes(extended);
+  }
+
   /** Returns the part of the modelled size that a load derives, and that takes no disk space. */
   long getDerivedBytes() {
     return seats.getOwnerBytes() + (long) MemoryModel.DERIVED_ORDER_BYTES * orders.getCount();
@@ -255,7 +266,7 @@ final class Event {
     return command.onSale() ? setOnSale(true) : endSale();
   }
 
-  Result updateTimes(Command.UpdateEvent update) {
+  Result updateTimes(Command.UpdateEvent update, boolean mayGrow) {
     if (cancelled) {
       return new Rejected(Rejection.EVENT_CANCELLED);
     }
@@ -268,12 +279,16 @@ final class Event {
     if (!SaleTimes.areOrdered(opensAtMillis, closesAtMillis)) {
       return new Rejected(Rejection.CLOSES_BEFORE_OPENING);
     }
-    times =
+    SaleTimes next =
         new SaleTimes(
             opensAtMillis,
             closesAtMillis,
             Objects.requireNonNullElse(update.region(), times.region()),
             Objects.requireNonNullElse(update.group(), times.group()));
+    if (!mayGrow && next.addsIndexEntryTo(times)) {
+      return new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
+    }
+    times = next;
     settingsPart = createSettingsPart();
     return new Done();
   }

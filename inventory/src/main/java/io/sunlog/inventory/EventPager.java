@@ -106,7 +106,12 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   @Override
   public void loadUnit(String unit) throws IOException {
-    store.getEvictedChanges().spillIfNeeded();
+    loadUnit(unit, () -> {});
+  }
+
+  @Override
+  public void loadUnit(String unit, Runnable progress) throws IOException {
+    store.getEvictedChanges().spillIfNeeded(progress);
     OrderIndex.Search search = OrderIndex.Search.parseUnit(unit);
     if (search != null) {
       var _ = store.getOrderIndex().loadEvents(search);
@@ -114,18 +119,18 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
     }
     Query.GetReservation query = ColdReservations.parseUnit(unit);
     if (query == null) {
-      var _ = store.loadEvent(unit);
+      var _ = store.loadEvent(unit, progress);
     } else {
       reservations.loadAnswer(query);
     }
   }
 
   @Override
-  public void prefetchUnit(String unit) throws IOException {
+  public void prefetchUnit(String unit, Runnable progress) throws IOException {
     long eventBytes = store.findModelledBytes(getEventId(unit));
     if (store.getAccount().reservePrefetch(store.getResidentBytes(), eventBytes)) {
       try {
-        loadUnit(unit);
+        loadUnit(unit, progress);
       } finally {
         store.getAccount().releasePrefetch(eventBytes);
       }

@@ -82,7 +82,8 @@ final class EventReader {
     return peekKind() == SnapshotPart.ORDER_INDEX_RUN ? OrderIndexRun.readRun(input) : null;
   }
 
-  Parsed readEvent(SeatLayouts layouts, ExpirySchedule schedule) throws IOException {
+  Parsed readEvent(SeatLayouts layouts, ExpirySchedule schedule, Runnable progress)
+      throws IOException {
     List<Measure> measures = new ArrayList<>();
     EventSettings settings = EventSettings.decodeBody(startPart(), SnapshotPart.readBody(input));
     measures.add(new Measure(partLength, crc.getValue()));
@@ -93,9 +94,11 @@ final class EventReader {
         SnapshotPart kind = startPart();
         rank = PART_ORDER.indexOf(kind);
         event.restorePart(kind, input);
+        progress.run();
         measures.add(new Measure(partLength, crc.getValue()));
       }
-      event.indexRestoredParts();
+      event.indexRestoredParts(progress);
+      progress.run();
       List<Snapshot> objects = event.captureParts();
       Limits.checkRange("an event's part count", measures.size(), objects.size(), objects.size());
       List<EventPart> parts = new ArrayList<>(objects.size());

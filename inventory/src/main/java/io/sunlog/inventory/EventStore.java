@@ -180,15 +180,20 @@ final class EventStore {
     rewriteDamagedEvents();
     captureCount++;
     List<InventoryCapture.Change> changes = new ArrayList<>(changedSlots.size());
+    long maxHeapBytes = 0;
     for (EventSlot slot : changedSlots.values()) {
       changes.add(new InventoryCapture.Change(slot.eventId, slot.image));
+      maxHeapBytes +=
+          slot.resident == null
+              ? slot.unsavedBytes
+              : slot.resident.event().getModelledBytes() - slot.resident.event().getDerivedBytes();
     }
     InventoryCapture capture =
         new InventoryCapture(this, captureCount, appliedIndex, catalog, changes);
     if (!paging) {
       return Snapshot.concatenateParts(capture::getParts);
     }
-    captures.addCapture(captureCount);
+    captures.addCapture(captureCount, maxHeapBytes);
     return capture;
   }
 
@@ -399,6 +404,11 @@ final class EventStore {
 
   /** Makes the event resident and returns it, or returns null if none exists. */
   @Nullable Event loadEvent(String eventId) throws IOException {
+    return loadEvent(eventId, () -> {});
+  }
+
+  /** Also runs {@code progress} for each part that it reads, and each record that it indexes. */
+  @Nullable Event loadEvent(String eventId, Runnable progress) throws IOException {
     while (true) {
       Source source;
       synchronized (this) {
@@ -408,7 +418,7 @@ final class EventStore {
         }
       }
       try {
-        Event event = adoptEvent(source, readEvent(source));
+        Event event = adoptEvent(source, readEvent(source, progress));
         if (event != null) {
           return event;
         }
@@ -442,17 +452,19 @@ final class EventStore {
     return location == null ? null : new Source(fileGeneration, null, location);
   }
 
-  private EventReader.Parsed readEvent(Source source) throws IOException {
+  private EventReader.Parsed readEvent(Source source, Runnable progress) throws IOException {
     if (source.location() != null) {
-      return parseEvent(source.location().bytes().openStream(), source.location().entry());
+      return parseEvent(
+          source.location().bytes().openStream(), source.location().entry(), progress);
     }
     EventImage image = Objects.requireNonNull(source.image());
-    return parseEvent(new PartsInput(image.getParts()), image.getEntry());
+    return parseEvent(new PartsInput(image.getParts()), image.getEntry(), progress);
   }
 
-  private EventReader.Parsed parseEvent(InputStream input, EventEntry expected) throws IOException {
+  private EventReader.Parsed parseEvent(InputStream input, EventEntry expected, Runnable progress)
+      throws IOException {
     try (input) {
-      EventReader.Parsed parsed = new EventReader(input).readEvent(layouts, schedule);
+      EventReader.Parsed parsed = new EventReader(input).readEvent(layouts, schedule, progress);
       if (!parsed.computeEntry().equals(expected)) {
         layouts.releaseLayout(parsed.event().getSeats().getLayout());
         throw new IOException("its bytes are " + parsed.computeEntry() + ", expected " + expected);
@@ -626,7 +638,7 @@ final class EventStore {
           location.entry(), List.of(OrderIndexRun.readPart(content, location.entry())));
       return;
     }
-    EventReader.Parsed parsed = parseEvent(content, location.entry());
+    EventReader.Parsed parsed = parseEvent(content, location.entry(), () -> {});
     layouts.releaseLayout(parsed.event().getSeats().getLayout());
     replaceStoredParts(
         location.entry(), parsed.objects().stream().map(EventPart::measurePart).toList());

@@ -76,7 +76,7 @@ final class EvictedChanges {
   }
 
   /** If the unsaved parts exceed their share of the heap, it blocks to write them all. */
-  void spillIfNeeded() {
+  void spillIfNeeded(Runnable progress) {
     if (!needsSpill()) {
       return;
     }
@@ -85,7 +85,10 @@ final class EvictedChanges {
       synchronized (storeLock) {
         slots = needsSpill() ? List.copyOf(unspilledSlots) : List.of();
       }
-      slots.forEach(this::spillSlot);
+      for (EventSlot slot : slots) {
+        spillSlot(slot);
+        progress.run();
+      }
     }
   }
 

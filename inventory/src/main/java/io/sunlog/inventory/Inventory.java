@@ -47,7 +47,12 @@ public final class Inventory implements StateMachine {
   /** The scope of records and malformed commands, which affect no read of an event. */
   static final long NO_EVENT_SCOPE = -1;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+
+  /** No write takes a size this far past its budget. */
+  private static final long MAX_OVERSHOOT_BYTES = 12 << 20;
+
+  private static final long NO_TRANSACTION = -1;
 
   private final EventStore events;
   private final ColdReservations coldReservations;
@@ -61,6 +66,9 @@ public final class Inventory implements StateMachine {
 
   /** Under version 1, the commands of that version have its results. */
   private int enabledVersion = 1;
+
+  /** During a transaction, from version 4 on, the size of the events that it does not need. */
+  private long unneededEventBytes = NO_TRANSACTION;
 
   public Inventory() {
     this(new EventStore(), 0);
@@ -79,7 +87,7 @@ public final class Inventory implements StateMachine {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
     appliedIndex = index;
-    events.getEvictedChanges().spillIfNeeded();
+    events.getEvictedChanges().spillIfNeeded(() -> {});
     Command decoded;
     try {
       decoded = CommandCodec.decodeCommand(command);
@@ -331,9 +339,14 @@ public final class Inventory implements StateMachine {
     if (excessWrite >= 0) {
       return new Result.Aborted(excessWrite, new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED));
     }
+    if (enabledVersion >= 4) {
+      unneededEventBytes =
+          totals.getEventBytes() - createWorkingSet().measureEvents(transaction.writes());
+    }
     Result result =
         TransactionExecutor.executeWrites(
             events, index, timeMillis, transaction, this::applyToEvent);
+    unneededEventBytes = NO_TRANSACTION;
     if (!result.isRejection()) {
       transaction.writes().forEach(this::indexNewOrder);
     }
@@ -382,7 +395,9 @@ public final class Inventory implements StateMachine {
   private Result updateEvent(Event event, UpdateEvent update) {
     Rejection rejection =
         totals.getGroups().findJoinRejection(event.getTimes().group(), update.group());
-    return rejection == null ? event.updateTimes(update) : new Rejected(rejection);
+    return rejection == null
+        ? event.updateTimes(update, enabledVersion < 4 || isBelowBudget(event.getModelledBytes()))
+        : new Rejected(rejection);
   }
 
   /** {@code index} is the id of the hold or order that {@code command} may create. */
@@ -438,12 +453,23 @@ public final class Inventory implements StateMachine {
     };
   }
 
-  /** With a disk budget, memory must hold only the indexes and the event of {@code eventBytes}. */
   private boolean isBelowBudget(long eventBytes) {
+    return staysBelowBudget(eventBytes, 0);
+  }
+
+  /**
+   * With a disk budget, memory must hold only the indexes, and the event of {@code eventBytes} or
+   * those of the transaction. {@code addedBytes} count in both sizes.
+   */
+  private boolean staysBelowBudget(long eventBytes, long addedBytes) {
+    long neededBytes =
+        unneededEventBytes == NO_TRANSACTION
+            ? eventBytes
+            : totals.getEventBytes() - unneededEventBytes;
     return diskBudgetBytes == 0
-        ? totals.getModelledBytes() < memoryBudgetBytes
-        : totals.getDiskBytes() < diskBudgetBytes
-            && totals.getIndexBytes() + eventBytes < memoryBudgetBytes;
+        ? totals.getModelledBytes() + addedBytes < memoryBudgetBytes
+        : totals.getDiskBytes() + addedBytes < diskBudgetBytes
+            && totals.getIndexBytes() + neededBytes + addedBytes < memoryBudgetBytes;
   }
 
   /** Returns why an event of {@code eventBytes} cannot get {@code added}, or null if it can. */
@@ -483,6 +509,13 @@ public final class Inventory implements StateMachine {
     Rejection rejection = event.isCancelled() ? Rejection.EVENT_CANCELLED : plan.findRejection();
     if (rejection == null) {
       rejection = findGrowthRejection(added, event.getModelledBytes());
+    }
+    // Every channel grows with the plan, so no other write adds as much.
+    if (rejection == null
+        && enabledVersion >= 4
+        && !staysBelowBudget(
+            event.getModelledBytes(), event.computeGrowthBytes(plan) - MAX_OVERSHOOT_BYTES)) {
+      rejection = Rejection.MEMORY_BUDGET_EXCEEDED;
     }
     if (rejection != null) {
       return new Rejected(rejection);

@@ -22,7 +22,12 @@ public final class InventoryFactory implements PagedStateMachineFactory, FeedKey
 
   @Override
   public StateMachine openSnapshot(StoredBytes content) throws IOException {
-    return InventoryReader.openSnapshot(content);
+    return openSnapshot(content, Long.MAX_VALUE);
+  }
+
+  @Override
+  public StateMachine openSnapshot(StoredBytes content, long maxIndexBytes) throws IOException {
+    return InventoryReader.openSnapshot(content, maxIndexBytes);
   }
 
   @Override

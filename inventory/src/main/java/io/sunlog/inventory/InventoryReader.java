@@ -1,5 +1,6 @@
 package io.sunlog.inventory;
 
+import io.sunlog.statemachine.IndexTooLargeException;
 import io.sunlog.statemachine.StoredBytes;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -49,8 +50,8 @@ final class InventoryReader {
    * Reads only the catalog, the holds and the streams, or all of a {@code content} that has no
    * catalog.
    */
-  static Inventory openSnapshot(StoredBytes content) throws IOException {
-    return runParser(reader -> reader.openCatalog(content));
+  static Inventory openSnapshot(StoredBytes content, long maxIndexBytes) throws IOException {
+    return runParser(reader -> reader.openCatalog(content, maxIndexBytes));
   }
 
   private static Inventory runParser(Parser parser) throws IOException {
@@ -66,12 +67,12 @@ final class InventoryReader {
     return new Inventory(reader.store, reader.appliedIndex);
   }
 
-  private void openCatalog(StoredBytes content) throws IOException {
+  private void openCatalog(StoredBytes content, long maxIndexBytes) throws IOException {
     try (DataInputStream input = openRange(content, 0, InventoryCapture.HEADER_BYTES)) {
       readHeader(input);
     }
     if (version >= FIRST_CATALOG_VERSION) {
-      readCatalog(content);
+      readCatalog(content, maxIndexBytes);
     } else {
       try (DataInputStream input = new DataInputStream(content.openStream())) {
         scanSnapshot(
@@ -90,30 +91,39 @@ final class InventoryReader {
         /* outdated= */ version < FIRST_CATALOG_VERSION);
   }
 
-  private void readCatalog(StoredBytes content) throws IOException {
+  private void readCatalog(StoredBytes content, long maxIndexBytes) throws IOException {
     long endOffset = content.getLength() - Long.BYTES;
     long length;
     try (DataInputStream input = openRange(content, endOffset, Long.BYTES)) {
       length = input.readLong();
     }
     Limits.checkRange("the catalog's length", length, 0, Math.min(endOffset, MAX_CATALOG_BYTES));
-    byte[] records = new byte[(int) length];
-    try (DataInputStream input = openRange(content, endOffset - length, length)) {
-      input.readFully(records);
+    long indexBytes = 0;
+    try (InputStream input = openRange(content, endOffset - length, length)) {
+      CatalogInput entries = new CatalogInput(input);
+      for (EventEntry entry = entries.readEntry(); entry != null; entry = entries.readEntry()) {
+        Limits.checkRange("an event's length", entry.length(), 1, endOffset);
+        indexBytes += MemoryModel.computeIndexBytes(entry.summary());
+        if (indexBytes <= maxIndexBytes) {
+          openEvent(entry, content);
+        }
+      }
     }
-    for (ByteReader reader = new ByteReader().moveTo(records, 0); reader.getPosition() < length; ) {
-      EventEntry entry = EventEntry.readFrom(reader);
-      Limits.checkRange("an event's length", entry.length(), 1, endOffset);
-      if (entry.summary().holdCount() > 0) {
-        scheduleHolds(entry, content);
-      }
-      addEntry(entry);
-      if (!OrderIndexRun.isRunId(entry.getEventId())) {
-        store.getTotals().addEvent(entry.summary(), 1);
-      }
+    if (indexBytes > maxIndexBytes) {
+      throw new IndexTooLargeException(indexBytes, maxIndexBytes);
     }
     CatalogPage.addPages(unpagedEntries, pages);
     readTrailingState(content, InventoryCapture.HEADER_BYTES + eventBytes, endOffset - length);
+  }
+
+  private void openEvent(EventEntry entry, StoredBytes content) throws IOException {
+    if (entry.summary().holdCount() > 0) {
+      scheduleHolds(entry, content);
+    }
+    addEntry(entry);
+    if (!OrderIndexRun.isRunId(entry.getEventId())) {
+      store.getTotals().addEvent(entry.summary(), 1);
+    }
   }
 
   private void readTrailingState(StoredBytes content, long offset, long endOffset)
@@ -169,7 +179,8 @@ final class InventoryReader {
         }
         continue;
       }
-      EventReader.Parsed parsed = reader.readEvent(store.getLayouts(), store.getSchedule());
+      EventReader.Parsed parsed =
+          reader.readEvent(store.getLayouts(), store.getSchedule(), () -> {});
       addEntry(parsed.computeEntry());
       action.accept(parsed.event());
       Limits.checkRange("the event count", store.getTotals().getEventCount(), 0, Limits.MAX_EVENTS);

@@ -56,6 +56,16 @@ final class MemoryModel {
     return EVENT_BYTES + plan.countSeats() / SEATS_PER_BITMAP_BYTE + computePlanBytes(plan);
   }
 
+  /** Returns what {@code event} adds to {@link EventTotals#getIndexBytes}. */
+  static long computeIndexBytes(EventEntry.Summary event) {
+    long idLength = event.listing().eventId().length();
+    return CATALOG_BYTES
+        + idLength
+        + (long) SCHEDULED_HOLD_BYTES * event.holdCount()
+        + (event.times().getNextMillis() == SaleTimes.NO_TIME ? 0 : SCHEDULED_SALE_BYTES)
+        + (event.times().group().isEmpty() ? 0 : GROUP_ITEM_BYTES + idLength);
+  }
+
   /** Returns the size of the sections, the categories and the seat map. */
   static long computePlanBytes(SeatPlan plan) {
     return (long) SECTION_BYTES * plan.sections().size()
@@ -66,11 +76,15 @@ final class MemoryModel {
 
   /** Returns the size of the seats' channel numbers, and of each channel with its search. */
   static long computeChannelBytes(SeatLayout layout, int channelCount) {
-    return Math.min(layout.getSeatCount(), Limits.MAX_CHANNEL_SEATS)
+    return computeChannelBytes(layout.getSeatCount(), layout.getSections().size(), channelCount);
+  }
+
+  static long computeChannelBytes(long seatCount, int sectionCount, int channelCount) {
+    return Math.min(seatCount, Limits.MAX_CHANNEL_SEATS)
         + channelCount
             * (CHANNEL_BYTES
-                + (long) CHANNEL_SECTION_BYTES * layout.getSections().size()
-                + layout.getSeatCount() / SEATS_PER_CHANNEL_SEARCH_BYTE);
+                + (long) CHANNEL_SECTION_BYTES * sectionCount
+                + seatCount / SEATS_PER_CHANNEL_SEARCH_BYTE);
   }
 
   static int computeReservationBytes(ReservationKind kind, Reservation reservation) {

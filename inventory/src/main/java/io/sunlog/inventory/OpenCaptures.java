@@ -15,9 +15,11 @@ final class OpenCaptures {
   private long lastNumber;
   private volatile long heapBytes;
 
-  synchronized void addCapture(long number) {
+  /** {@code maxBytes} count until the writing thread has measured the capture's parts. */
+  synchronized void addCapture(long number, long maxBytes) {
     lastNumber = number;
-    heapBytesByNumber.put(number, 0L);
+    heapBytesByNumber.put(number, maxBytes);
+    updateHeapBytes();
   }
 
   synchronized long getLastNumber() {

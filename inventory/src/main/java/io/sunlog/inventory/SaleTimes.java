@@ -44,6 +44,12 @@ public record SaleTimes(long opensAtMillis, long closesAtMillis, String region, 
     return hasOpening() ? opensAtMillis : closesAtMillis;
   }
 
+  /** Returns whether these have a pending time or a group, where {@code previous} has none. */
+  boolean addsIndexEntryTo(SaleTimes previous) {
+    return (getNextMillis() != NO_TIME && previous.getNextMillis() == NO_TIME)
+        || (!group.isEmpty() && previous.group.isEmpty());
+  }
+
   ByteWriter writeTo(ByteWriter writer) {
     return writer
         .writeNumber(opensAtMillis)

@@ -42,7 +42,11 @@ final class SaleTimetable {
       }
     }
     if (next.getNextMillis() != SaleTimes.NO_TIME) {
-      Item added = new Item(eventId, next);
+      // An item's modelled size covers no copy of the region or the group.
+      Item added =
+          new Item(
+              eventId,
+              new SaleTimes(next.opensAtMillis(), next.closesAtMillis(), next.region().intern()));
       items.add(added);
       if (isAnnounced(next)) {
         openingsByRegion.computeIfAbsent(next.region(), _ -> new TreeSet<>(ORDER)).add(added);

@@ -115,6 +115,18 @@ final class SeatMap extends SeatSearch {
         + (channels == null ? 0 : channels.getModelledBytes(layout));
   }
 
+  /** Returns what the {@code extended} plan would add to the blocked seats and the channels. */
+  long computeGrowthBytes(SeatPlan extended) {
+    long blockedBytes =
+        blocked == null ? 0 : extended.countSeats() / Byte.SIZE - getSeatCount() / Byte.SIZE;
+    return channels == null
+        ? blockedBytes
+        : blockedBytes
+            + MemoryModel.computeChannelBytes(
+                extended.countSeats(), extended.sections().size(), channels.getCount())
+            - MemoryModel.computeChannelBytes(layout, channels.getCount());
+  }
+
   long getOwnerBytes() {
     return (long) MemoryModel.SEAT_OWNER_BYTES * ownerSlotCount;
   }

@@ -48,7 +48,8 @@ final class SpillSpace {
       try {
         transferBytes(bytes, file::readBytes);
         if (computeCrc(bytes) != crc) {
-          throw new IOException("the spill file is corrupt from block " + runs[0] + " on");
+          throw new IOException(
+              file.getPath() + " is corrupt from offset " + (long) runs[0] * BLOCK_BYTES + " on");
         }
       } catch (IOException e) {
         if (freed) {

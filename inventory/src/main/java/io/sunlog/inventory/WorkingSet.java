@@ -36,6 +36,15 @@ final class WorkingSet {
     return addWrites(writes) < 0 ? List.copyOf(eventIds) : List.of(writes.getFirst().eventId());
   }
 
+  /** Returns the modelled size of the events of {@code writes}, which fit together. */
+  long measureEvents(List<EventCommand> writes) {
+    long eventBytes = 0;
+    for (String eventId : listEventIds(writes)) {
+      eventBytes += events.findModelledBytes(eventId);
+    }
+    return eventBytes;
+  }
+
   private int addWrites(List<EventCommand> writes) {
     EventGroups groups = events.getTotals().getGroups();
     for (int ordinal = 0; ordinal < writes.size(); ordinal++) {

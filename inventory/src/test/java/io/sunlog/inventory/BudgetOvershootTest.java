@@ -2,16 +2,22 @@ package io.sunlog.inventory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The two writes that add most to the modelled size stay within the figure of
- * docs/reference/inventory.md.
+ * The writes that add most to the modelled size stay within the figure of
+ * docs/reference/inventory.md. Entries from before version 4 keep their results.
  */
 final class BudgetOvershootTest {
   private static final long MAX_OVERSHOOT_BYTES = 12 << 20;
+  private static final Result BUDGET_EXCEEDED =
+      new Result.Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
+
   private final InventoryDriver driver = new InventoryDriver().enableVersion(2);
 
   @Test
@@ -46,6 +52,73 @@ final class BudgetOvershootTest {
             measureOvershoot(
                 new Command.CreateOrder("e", "ada", new SeatSelection.Named(seats), "")))
         .isBetween(7L << 20, MAX_OVERSHOOT_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void sectionsAddedToAnEventWithAllChannels(int version) {
+    driver.enableVersion(version);
+    createEvent(1);
+    for (int number = 0; number < Limits.MAX_CHANNELS; number++) {
+      driver.applyCommand(new Command.SetChannel("e", "c" + number, null, "", null, null));
+    }
+    List<Section> sections =
+        IntStream.range(1, Limits.MAX_SECTIONS)
+            .mapToObj(number -> new Section("s" + number, 2440, 0))
+            .toList();
+
+    long overshootBytes =
+        measureOvershoot(new Command.AddSections("e", new SeatPlan(sections, List.of())));
+
+    assertThat(overshootBytes <= MAX_OVERSHOOT_BYTES).isEqualTo(version >= 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void transactionOfScatteredOrdersInTenEvents(int version) {
+    driver.enableVersion(version);
+    List<Command.EventCommand> orders = new ArrayList<>();
+    var seats = new SeatSelection.Named(IntStream.range(0, 1000).map(n -> n * 1024).toArray());
+    for (int number = 0; number < 10; number++) {
+      String eventId = "e" + number;
+      driver.applyCommand(
+          new Command.CreateEvent(eventId, List.of(new Section("a", 1 << 20, 0)), 0, true));
+      orders.add(new Command.CreateOrder(eventId, "ada", seats, ""));
+    }
+    driver.setMemoryBudget(driver.machine.getModelledBytes() + (12 << 20));
+    driver.machine.setDiskBudget(Long.MAX_VALUE);
+
+    Result result = driver.applyCommand(new Command.Transaction(orders));
+
+    if (version >= 4) {
+      assertThat(result).isEqualTo(new Result.Aborted(2, BUDGET_EXCEEDED));
+    } else {
+      assertThat(result).isInstanceOf(Result.Committed.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void updateThatAddsAPendingTimeOrAGroup(int version) {
+    driver.enableVersion(version);
+    createEvent(1);
+    driver.applyCommand(new Command.CreateGroup("tour", 0));
+    driver.applyCommand(new Command.CreateGroup("other", 0));
+    driver.setMemoryBudget(0);
+    Result expected = version >= 4 ? BUDGET_EXCEEDED : new Result.Done();
+
+    assertThat(updateEvent(1000L, null)).isEqualTo(expected);
+    assertThat(updateEvent(null, "tour")).isEqualTo(expected);
+
+    driver.setMemoryBudget(Long.MAX_VALUE);
+    updateEvent(1000L, "tour");
+    driver.setMemoryBudget(0);
+    assertThat(updateEvent(2000L, "other")).isEqualTo(new Result.Done());
+    assertThat(updateEvent(SaleTimes.NO_TIME, "")).isEqualTo(new Result.Done());
+  }
+
+  private Result updateEvent(Long closesAtMillis, String group) {
+    return driver.applyCommand(new Command.UpdateEvent("e", null, closesAtMillis, null, group));
   }
 
   private void createEvent(int seatCount) {

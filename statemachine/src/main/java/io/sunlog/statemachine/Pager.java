@@ -52,10 +52,16 @@ public interface Pager {
   /** Makes {@code unit} resident if it exists. If that throws, the unit counts as damaged. */
   void loadUnit(String unit) throws IOException;
 
-  /** As {@link #loadUnit}, ahead of the use of {@code unit}, and only if there is room for it. */
-  default void prefetchUnit(String unit) throws IOException {
+  /** Also runs {@code progress} after each step, so that a long load is no stalled disk. */
+  default void loadUnit(String unit, Runnable progress) throws IOException {
+    loadUnit(unit);
+    progress.run();
+  }
+
+  /** Loads {@code unit} ahead of its use, and only if there is room for it. */
+  default void prefetchUnit(String unit, Runnable progress) throws IOException {
     if (hasRoom()) {
-      loadUnit(unit);
+      loadUnit(unit, progress);
     }
   }
 

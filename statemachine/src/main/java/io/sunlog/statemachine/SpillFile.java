@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
  * snapshot yet. It is not durable, because the log has those changes. Any thread may use it.
  */
 public interface SpillFile {
+  /** Returns the path, for messages. */
+  String getPath();
+
   /** Writes the remaining bytes of {@code source}. It creates the file if that does not exist. */
   void writeBytes(ByteBuffer source, long position) throws IOException;
 

@@ -442,6 +442,7 @@ public final class Applier {
 
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
+    loads.observeProgress();
     loads.prefetchEntries(state.getIndex());
     if (!hasWork()) {
       return;

@@ -76,6 +76,12 @@ public final class StateLoads {
   private boolean entryLoadFailed;
   private boolean entryLoadRunning;
 
+  /** The thread that loads for commands sets it. */
+  private volatile boolean hasCommandProgress;
+
+  /** One object, so that equal prefetches are equal requests. */
+  private final Runnable commandProgress = this::recordCommandProgress;
+
   /** {@code queryListener} queues queries whose units are loaded, and a callback to follow them. */
   StateLoads(
       ReplicaContext context,
@@ -180,19 +186,46 @@ public final class StateLoads {
     // Commands keep half of the capacity.
     int maxCount = forCommand ? MAX_PREFETCH_COUNT : MAX_PREFETCH_COUNT / 2;
     if (!units.isEmpty() && prefetches.size() < maxCount) {
-      var request = new DiskRequest.LoadUnits(target, units, forCommand, /* optional= */ true);
+      var request = createRequest(target, units, forCommand, /* optional= */ true);
       if (prefetches.add(request)) {
         context.submitDiskRequest(request);
       }
     }
   }
 
+  private DiskRequest.LoadUnits createRequest(
+      Pager target, List<String> units, boolean forCommand, boolean optional) {
+    return new DiskRequest.LoadUnits(
+        target, units, forCommand, optional, forCommand ? commandProgress : () -> {});
+  }
+
+  /** It runs for each order, and a read of the flag is far cheaper than a write. */
+  private void recordCommandProgress() {
+    if (!hasCommandProgress) {
+      hasCommandProgress = true;
+    }
+  }
+
+  /** The disk is stalled only while an entry's load, and those queued before it, make no step. */
+  void observeProgress() {
+    if (hasCommandProgress) {
+      hasCommandProgress = false;
+      if (entryLoad != null && !entryLoadFailed) {
+        restartStallTimer();
+      }
+    }
+  }
+
+  private void restartStallTimer() {
+    writer.startLoad();
+  }
+
   /** Loads the {@code units} of {@code target}, for which the execution queue is suspended. */
   void loadForEntry(Pager target, List<String> units) {
-    entryLoad = new DiskRequest.LoadUnits(target, units, true, /* optional= */ false);
+    entryLoad = createRequest(target, units, true, /* optional= */ false);
     entryLoadFailed = false;
     entryLoadRunning = true;
-    writer.startLoad();
+    restartStallTimer();
     context.submitDiskRequest(entryLoad);
   }
 
@@ -318,8 +351,7 @@ public final class StateLoads {
         .forEach(waitingQueries::addFirst);
     for (Reservation reservation : granted) {
       ColdQueries queries = reservation.queries();
-      var request =
-          new DiskRequest.LoadUnits(queries.pager(), queries.units(), false, /* optional= */ false);
+      var request = createRequest(queries.pager(), queries.units(), false, /* optional= */ false);
       reservationCount++;
       loadingQueries.put(request, reservation);
       context.submitDiskRequest(request);

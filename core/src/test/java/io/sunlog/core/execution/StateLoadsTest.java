@@ -3,11 +3,13 @@ package io.sunlog.core.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.clock.ClockReading;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.CommandBatchBuilder;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.statemachine.Pager;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ final class StateLoadsTest {
 
   private final ApplierFixture fixture = ApplierFixture.createFixture(new EchoStateMachine());
   private final StateLoads loads = fixture.applier().getLoads();
+  private long clockNanos;
 
   @Test
   void replayPrefetchesMoreUnitsThanFitAtOnce() {
@@ -43,6 +46,29 @@ final class StateLoadsTest {
     assertThat(loadedUnits)
         .containsExactlyElementsOf(
             IntStream.rangeClosed(1, UNIT_COUNT).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void loadThatMakesProgressIsNoStalledDisk() {
+    loads.loadForEntry(createColdPager(), List.of("first", "second"));
+    var load = (DiskRequest.LoadUnits) fixture.diskRequests().getLast();
+
+    for (int step = 0; step < 100; step++) {
+      load.progress().run();
+      runFlushAfter(Timeouts.DISK_STALL_TIMEOUT_NANOS / 20);
+      assertThat(fixture.local().disk().isStalled()).isFalse();
+    }
+    for (int step = 0; step < 21; step++) {
+      runFlushAfter(Timeouts.DISK_STALL_TIMEOUT_NANOS / 20);
+    }
+
+    assertThat(fixture.local().disk().isStalled()).isTrue();
+  }
+
+  private void runFlushAfter(long durationNanos) {
+    clockNanos += durationNanos;
+    fixture.context().advanceClocks(new ClockReading(clockNanos, clockNanos));
+    fixture.applier().applyCommitted();
   }
 
   /** Each command has its own scope, and is the name of its unit. */

@@ -55,6 +55,11 @@ public final class SpillFiles {
     }
 
     @Override
+    public String getPath() {
+      return directory.getPath(name);
+    }
+
+    @Override
     public synchronized void writeBytes(ByteBuffer source, long position) throws IOException {
       try (FileSystem.File file = exists ? directory.openFile(name) : directory.createFile(name)) {
         exists = true;
@@ -86,6 +91,11 @@ public final class SpillFiles {
     private @Nullable FileChannel channel;
 
     @Override
+    public String getPath() {
+      return "a temporary file in java.io.tmpdir, " + System.getProperty("java.io.tmpdir") + ",";
+    }
+
+    @Override
     public synchronized void writeBytes(ByteBuffer source, long position) throws IOException {
       try {
         if (channel == null) {
@@ -100,10 +110,7 @@ public final class SpillFiles {
           position += channel.write(source, position);
         }
       } catch (IOException e) {
-        throw new IOException(
-            "cannot write a temporary file in java.io.tmpdir, %s: %s"
-                .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
-            e);
+        throw new IOException(getPath() + " cannot be written: " + e.getMessage(), e);
       }
     }
 

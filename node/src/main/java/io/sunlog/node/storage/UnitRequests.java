@@ -21,9 +21,9 @@ final class UnitRequests {
     try {
       for (String unit : request.units()) {
         if (request.optional()) {
-          request.pager().prefetchUnit(unit);
+          request.pager().prefetchUnit(unit, request.progress());
         } else {
-          request.pager().loadUnit(unit);
+          request.pager().loadUnit(unit, request.progress());
         }
       }
       return new DiskEvent.UnitsLoaded(request, null);

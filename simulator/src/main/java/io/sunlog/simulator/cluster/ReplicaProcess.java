@@ -160,12 +160,24 @@ final class ReplicaProcess implements Effects {
   }
 
   /** No command is running between two actions, so any action may evict. */
-  void evictState() {
+  void evictState(boolean spills) {
     Pager pager = replica.getPager();
     if (pager != null) {
       pager.setResidentLimit(0);
       pager.evictUnits();
+      if (spills) {
+        spillState(pager);
+      }
       pager.setResidentLimit(residentLimitBytes);
+    }
+  }
+
+  /** Each load spills first, and at a limit of 0 it spills all unsaved parts. */
+  private void spillState(Pager pager) {
+    try {
+      pager.loadUnit("no event");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -399,7 +411,8 @@ final class ReplicaProcess implements Effects {
       replica.getStaleReads().enableBarriers();
     }
     if (evictionRandom.nextDouble() < environment.options.evictionProbability) {
-      evictState();
+      // A spill makes a snapshot due, so half of the starts keep their changes in memory.
+      evictState(/* spills= */ bootId < 0);
     }
     storage.pinFeedForPeers(replica.exchangeFeedPins(pinnedFeedIndex));
     storage.setFeedDemands(replica.getFeedDemands());

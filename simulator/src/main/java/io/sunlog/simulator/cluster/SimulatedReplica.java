@@ -10,6 +10,7 @@ import io.sunlog.core.state.ReplicaStatus;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.storage.FeedSizeLimit;
+import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import io.sunlog.node.storage.StorageOptions;
@@ -20,6 +21,7 @@ import io.sunlog.simulator.invariant.InvariantViolation;
 import io.sunlog.simulator.invariant.MachineClock;
 import io.sunlog.simulator.invariant.RareState;
 import io.sunlog.statemachine.FeedKeySource;
+import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.IOException;
 import java.time.Duration;
@@ -110,12 +112,17 @@ public final class SimulatedReplica {
 
   /** Returns the running process's resident state, including loads since the last entry. */
   public long getResidentBytes() {
-    return Objects.requireNonNull(getRunningProcess().getPager()).getResidentBytes();
+    return getPager().getResidentBytes();
+  }
+
+  /** Returns the pager of the running process's present state. */
+  public Pager getPager() {
+    return Objects.requireNonNull(getRunningProcess().getPager());
   }
 
   /** Evicts every event from the memory of the running process. */
   public void evictState() {
-    getRunningProcess().evictState();
+    getRunningProcess().evictState(/* spills= */ false);
   }
 
   public FeedCoverage getFeedCoverage() {
@@ -195,7 +202,8 @@ public final class SimulatedReplica {
             options.commandNanos == null
                 ? factory
                 : executionClock.wrapFactory(factory, options.commandNanos, options.queryNanos),
-            limits);
+            limits,
+            SpillFiles.inDataDirectory(fileSystem));
     try {
       Storage storage =
           Storage.open(

@@ -97,8 +97,8 @@ class SpillTest {
 
     assertThatThrownBy(() -> moveSeat(2))
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("the spill file is corrupt");
-    assertThatThrownBy(execution::saveSnapshot).hasMessageContaining("the spill file is corrupt");
+        .hasMessageContaining(SPILL_FILE + " is corrupt");
+    assertThatThrownBy(execution::saveSnapshot).hasMessageContaining(SPILL_FILE + " is corrupt");
   }
 
   private void moveSeat(int seat) throws IOException {

@@ -175,6 +175,31 @@ final class InventoryDifferentialTest {
   }
 
   @Test
+  void limitsHowFarAddedSectionsPassTheBudget() {
+    createEvent("e", 100);
+    for (int number = 0; number < 63; number++) {
+      Request.Builder channel = Request.newBuilder();
+      channel.getSetChannelBuilder().setEventId("e").setName("c" + number);
+      comparison.executeRequest(channel);
+    }
+    Request.Builder add = Request.newBuilder();
+    add.getAddSectionsBuilder()
+        .setEventId("e")
+        .addSectionsBuilder()
+        .setName("b")
+        .setSeats(9_000_000);
+    List<String> reasons = new ArrayList<>();
+
+    // The write adds 20.7 MiB.
+    for (int spareMib : List.of(8, 9)) {
+      comparison.setSpareBytes(spareMib << 20);
+      reasons.add(comparison.executeRequest(add).getReason());
+    }
+
+    assertThat(reasons).containsExactly("memory_budget_exceeded", "");
+  }
+
+  @Test
   void limitsAnEventTo63Channels() throws IOException {
     createEvent("e", 100);
     List<String> reasons = new ArrayList<>();

@@ -8,11 +8,13 @@ import io.sunlog.core.model.disk.UnsupportedVersionException;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.LogPrefix;
+import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.Payload.ClusterVersion;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.memory.HeapShares;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.statemachine.IndexTooLargeException;
 import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.SpillFile;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds an {@link AppliedState} from a snapshot on a storage thread, for the protocol to take. */
 public final class StateLoader implements SnapshotReader {
   /** Opens the {@code remainder} of a stream instead of reading it. */
-  private record Opener(PagedStateMachineFactory factory, Supplier<StoredBytes> remainder)
+  private record Opener(
+      PagedStateMachineFactory factory, Supplier<StoredBytes> remainder, long heapBytes)
       implements StateMachineFactory {
     @Override
     public StateMachine createEmpty() {
@@ -38,9 +41,31 @@ public final class StateLoader implements SnapshotReader {
 
     @Override
     public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
-      return factory.openSnapshot(remainder.get());
+      try {
+        return factory.openSnapshot(remainder.get(), computeIndexLimit());
+      } catch (IndexTooLargeException e) {
+        long neededBytes = HEAP_STEP_BYTES;
+        while (HeapShares.computeResidentLimit(neededBytes) <= e.getIndexBytes()) {
+          neededBytes += HEAP_STEP_BYTES;
+        }
+        throw new IOException(
+            "the state's indexes have %d MiB, which do not fit in a heap of %d MiB; use -Xmx%dm or more"
+                .formatted(e.getIndexBytes() >> 20, heapBytes >> 20, neededBytes >> 20),
+            e);
+      }
+    }
+
+    /** Beyond the working set's budget a state only rejects growth, so it may take both copies. */
+    private long computeIndexLimit() {
+      if (heapBytes == Limits.UNKNOWN_HEAP) {
+        return Long.MAX_VALUE;
+      }
+      Payload.MemoryBudget budget = HeapShares.computeBudget(0, heapBytes);
+      return 2 * (budget.stateBytes() + budget.sessionBytes());
     }
   }
+
+  private static final long HEAP_STEP_BYTES = 64 << 20;
 
   private final StateMachineFactory factory;
   private final @Nullable PagedStateMachineFactory pagedFactory;
@@ -70,7 +95,7 @@ public final class StateLoader implements SnapshotReader {
   @Override
   public void readFrom(DataInputStream input, Supplier<StoredBytes> remainder) throws IOException {
     StateMachineFactory opener =
-        pagedFactory == null ? factory : new Opener(pagedFactory, remainder);
+        pagedFactory == null ? factory : new Opener(pagedFactory, remainder, limits.heapBytes());
     loaded = startPaging(AppliedState.restoreSnapshot(input, opener, limits));
   }
 

@@ -172,8 +172,10 @@ public sealed interface DiskRequest {
    * Makes {@code units} resident, and answers {@link DiskEvent.UnitsLoaded}.
    *
    * @param optional whether to skip a unit for which {@code pager} has no room
+   * @param progress runs on the queue's thread after each step of a load
    */
-  record LoadUnits(Pager pager, List<String> units, boolean forCommand, boolean optional)
+  record LoadUnits(
+      Pager pager, List<String> units, boolean forCommand, boolean optional, Runnable progress)
       implements DiskRequest {}
 
   /** Calls {@link Pager#discardState}, after the earlier saves of that replaced state. */
