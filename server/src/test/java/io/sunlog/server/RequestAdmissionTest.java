@@ -96,8 +96,8 @@ class RequestAdmissionTest {
     RawHttpClient client = fixture.connectHttp();
     client.sendText(
         RawHttpClient.formatRequest("GET", "/v1/events/e/seats/stream?access_token=" + TOKEN, ""));
-    // The barrier and the read of the seats.
-    fixture.answerRequests(2, AdapterFixture.createSeatRange(1));
+    // The barrier, and the reads of the seat count and of the seats.
+    fixture.answerRequests(3, AdapterFixture.createSeatRange(1));
     assertThat(client.readAnswer().status()).isEqualTo(200);
 
     replaceTokens("other", Role.READ, TokenGrant.UNLIMITED_RATE);

@@ -25,6 +25,7 @@ import io.sunlog.server.stream.StreamOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,17 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
   private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(US_ASCII);
   private static final int MAX_CHUNK_OVERHEAD_BYTES = 12;
 
+  /** One TLS record. The TLS handler can queue further plaintext, where no account sees it. */
+  private static final int MAX_UNCHARGED_BYTES = 16 << 10;
+
   private final Channel channel;
   private final MemoryAccount account;
+
+  /**
+   * Covers the messages of a large chunk, which a stalled watcher keeps after they are outdated.
+   */
+  private final MemoryAccount.Charge unsentCharge;
+
   private final @Nullable Gzip gzip;
   private final boolean chunked;
   private final boolean sendsBody;
@@ -53,6 +63,9 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
   private final ChannelFutureListener writeListener = this::finishWrite;
   private Runnable writabilityListener = () -> {};
   private boolean writing;
+
+  /** The rest of a large chunk. It shares the arrays of its messages. */
+  private ByteBuf unsentBytes = Unpooled.EMPTY_BUFFER;
 
   /** Null once the stream has the connection. */
   private @Nullable Owner owner;
@@ -68,6 +81,7 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
   EventStream(ClientConnection connection, HttpRequest head, byte[] corsHeaders, Owner owner) {
     channel = connection.getChannel();
     account = connection.getAccount();
+    unsentCharge = account.createTransferCharge();
     gzip = Gzip.isAcceptedBy(head) ? new Gzip() : null;
     chunked = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     sendsBody = !head.method().equals(HttpMethod.HEAD);
@@ -110,10 +124,14 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
       }
     }
     writing = true;
-    if (sendsBody) {
+    if (!sendsBody) {
+      closeAfter(Unpooled.EMPTY_BUFFER);
+    } else if (sumLengths(parts) <= MAX_UNCHARGED_BYTES) {
       channel.writeAndFlush(encodeChunk(parts)).addListener(writeListener);
     } else {
-      closeAfter(Unpooled.EMPTY_BUFFER);
+      unsentBytes = wrapChunk(parts);
+      unsentCharge.setBytes(unsentBytes.readableBytes());
+      writeSlice();
     }
   }
 
@@ -181,11 +199,32 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
     return Gzip.storeBlock(content);
   }
 
-  private ByteBuf encodeChunk(List<byte[]> parts) {
+  private static int sumLengths(List<byte[]> parts) {
     int sizeBytes = 0;
     for (byte[] part : parts) {
       sizeBytes += part.length;
     }
+    return sizeBytes;
+  }
+
+  /** As {@link #encodeChunk}, without a copy. */
+  private ByteBuf wrapChunk(List<byte[]> parts) {
+    if (chunked) {
+      parts.addFirst((Integer.toHexString(sumLengths(parts)) + "\r\n").getBytes(US_ASCII));
+      parts.add(LINE_END);
+    }
+    return Unpooled.wrappedBuffer(parts.toArray(byte[][]::new));
+  }
+
+  private void writeSlice() {
+    int sizeBytes = Math.min(unsentBytes.readableBytes(), SEND_BUFFER_BYTES);
+    channel
+        .writeAndFlush(channel.alloc().ioBuffer(sizeBytes).writeBytes(unsentBytes, sizeBytes))
+        .addListener(writeListener);
+  }
+
+  private ByteBuf encodeChunk(List<byte[]> parts) {
+    int sizeBytes = sumLengths(parts);
     ByteBuf chunk = channel.alloc().ioBuffer(sizeBytes + MAX_CHUNK_OVERHEAD_BYTES);
     if (chunked) {
       chunk.writeCharSequence(Integer.toHexString(sizeBytes), US_ASCII);
@@ -196,7 +235,15 @@ final class EventStream extends ChannelInboundHandlerAdapter implements StreamOu
   }
 
   private void finishWrite(ChannelFuture write) {
+    if (write.isSuccess() && unsentBytes.isReadable()) {
+      // Unlike an ordinary task, a scheduled one lets the loop read its sockets first.
+      channel.eventLoop().schedule(this::writeSlice, 0, TimeUnit.NANOSECONDS);
+      return;
+    }
     writing = false;
+    unsentBytes.release();
+    unsentBytes = Unpooled.EMPTY_BUFFER;
+    unsentCharge.setBytes(0);
     if (write.isSuccess()) {
       writabilityListener.run();
     } else {

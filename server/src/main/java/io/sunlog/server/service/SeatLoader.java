@@ -23,6 +23,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -40,6 +41,9 @@ final class SeatLoader implements AutoCloseable {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final int MAX_RETRY_COUNT = 5;
 
+  /** A read is complete although its event has grown by the expected size divided by this. */
+  private static final int GROWTH_DIVISOR = 4;
+
   private final SunlogNode node;
   private final RequestTranslator requests;
   private final ThreadPoolExecutor scanThread =
@@ -55,12 +59,15 @@ final class SeatLoader implements AutoCloseable {
   /**
    * An event's states, from linearizable reads at {@code minIndex} to {@code maxIndex}.
    *
+   * @param seatCount if more than the length of {@code states}, the event is larger than expected
+   *     and must be read again
    * @param failure if not null, the other components have no meaning
    */
   @SuppressWarnings("ArrayRecordComponent") // The one receiver takes the array.
-  record Ranges(byte[] states, long minIndex, long maxIndex, @Nullable Response failure) {
+  record Ranges(
+      byte[] states, int seatCount, long minIndex, long maxIndex, @Nullable Response failure) {
     static Ranges createFailure(Response failure) {
-      return new Ranges(new byte[0], 0, 0, failure);
+      return new Ranges(new byte[0], 0, 0, 0, failure);
     }
   }
 
@@ -69,21 +76,21 @@ final class SeatLoader implements AutoCloseable {
     this.requests = requests;
   }
 
-  CompletableFuture<Ranges> readRanges(String eventId) {
-    return readRange(eventId, 0, 0)
-        .thenComposeAsync(
-            first -> {
-              List<CompletableFuture<Response>> ranges = new ArrayList<>();
-              ranges.add(CompletableFuture.completedFuture(first));
-              for (int from = Limits.MAX_RANGE_SEATS;
-                  isFull(first) && from <= StreamHub.MAX_EVENT_SEATS;
-                  from += Limits.MAX_RANGE_SEATS) {
-                ranges.add(readRange(eventId, from, 0));
-              }
-              return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
-                  .thenApply(
-                      _ -> joinRanges(ranges.stream().map(CompletableFuture::join).toList()));
-            });
+  /**
+   * Reads the event's seat count and about {@code expectedSeatCount} seats. All reads start at
+   * once, so that an entry rarely comes between their indexes.
+   */
+  CompletableFuture<Ranges> readRanges(String eventId, int expectedSeatCount) {
+    int readSeatCount = expectedSeatCount + expectedSeatCount / GROWTH_DIVISOR + 1;
+    List<CompletableFuture<Response>> reads = new ArrayList<>();
+    reads.add(submitQuery(new Query.GetEvent(eventId, /* withSections= */ false), 0));
+    for (int from = 0; from < readSeatCount; from += Limits.MAX_RANGE_SEATS) {
+      int count = Math.min(Limits.MAX_RANGE_SEATS, readSeatCount - from);
+      reads.add(submitQuery(new Query.GetSeatRange(eventId, from, count), 0));
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> joinRanges(reads.stream().map(CompletableFuture::join).toList(), readSeatCount));
   }
 
   /** Returns the changes after {@code afterIndex}, or empty if they are not known quickly. */
@@ -139,42 +146,50 @@ final class SeatLoader implements AutoCloseable {
   }
 
   /** Retries a refusal, because a failure ends all streams of the event. */
-  private CompletableFuture<Response> readRange(String eventId, int from, int refusalCount) {
-    var read =
-        new Request.Read(
-            QueryCodec.encodeQuery(new Query.GetSeatRange(eventId, from, Limits.MAX_RANGE_SEATS)));
+  private CompletableFuture<Response> submitQuery(Query query, int refusalCount) {
+    var read = new Request.Read(QueryCodec.encodeQuery(query));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    CompletableFuture.delayedExecutor(refusalCount * RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
-        .execute(() -> node.submit(read, outcome::complete));
+    Executor executor =
+        refusalCount == 0
+            ? Runnable::run
+            : CompletableFuture.delayedExecutor(
+                refusalCount * RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    executor.execute(() -> node.submit(read, outcome::complete));
     return outcome.thenComposeAsync(
         result -> {
           Response response = requests.translateOutcome(read, result).build();
           return response.getReason().equals(Responses.OVERLOADED) && refusalCount < MAX_RETRY_COUNT
-              ? readRange(eventId, from, refusalCount + 1)
+              ? submitQuery(query, refusalCount + 1)
               : CompletableFuture.completedFuture(response);
         });
   }
 
-  private static boolean isFull(Response range) {
-    return range.getSeatRange().getStatesBytes().size() == Limits.MAX_RANGE_SEATS;
-  }
-
-  private static Ranges joinRanges(List<Response> ranges) {
+  /** {@code reads} has the event's counts, and then the ranges of {@code readSeatCount} seats. */
+  private static Ranges joinRanges(List<Response> reads, int readSeatCount) {
     ByteString states = ByteString.EMPTY;
     LongSummaryStatistics indexes = new LongSummaryStatistics();
-    for (Response range : ranges) {
+    for (Response range : reads.subList(1, reads.size())) {
       // A range of an absent event, or beyond the last seat, is rejected and has no states.
       if (!range.hasSeatRange()
           && range.getOutcome() != io.sunlog.api.v1.Outcome.OUTCOME_REJECTED) {
         return Ranges.createFailure(range);
       }
-      states = states.concat(range.getSeatRange().getStatesBytes());
+      ByteString rangeStates = range.getSeatRange().getStatesBytes();
+      states = states.concat(rangeStates);
       indexes.accept(range.getIndex());
-      if (!isFull(range)) {
+      if (rangeStates.size() < Limits.MAX_RANGE_SEATS) {
         break;
       }
     }
-    if (states.size() > StreamHub.MAX_EVENT_SEATS) {
+    boolean complete = states.size() < readSeatCount;
+    // The counts need inventory version 3, which a starting replica may not know to be enabled.
+    Response counts = reads.getFirst();
+    int estimate =
+        counts.hasEvent()
+            ? counts.getEvent().getSeats()
+            : Math.min(2 * readSeatCount, StreamHub.MAX_EVENT_SEATS);
+    int seatCount = complete ? states.size() : Math.max(readSeatCount, estimate);
+    if (seatCount > StreamHub.MAX_EVENT_SEATS) {
       return Ranges.createFailure(
           Responses.createInvalid(
                   Responses.TOO_LARGE,
@@ -182,6 +197,11 @@ final class SeatLoader implements AutoCloseable {
                       .formatted(StreamHub.MAX_EVENT_SEATS))
               .build());
     }
-    return new Ranges(states.toByteArray(), indexes.getMin(), indexes.getMax(), null);
+    return new Ranges(
+        complete ? states.toByteArray() : new byte[0],
+        seatCount,
+        indexes.getMin(),
+        indexes.getMax(),
+        null);
   }
 }

@@ -41,6 +41,7 @@ final class SeatSubscriber implements FeedTail.Subscriber {
   private CompletableFuture<Optional<List<SeatChange>>> earlierChanges =
       CompletableFuture.completedFuture(Optional.empty());
 
+  private int expectedSeatCount;
   private boolean ended;
 
   /** {@code wakeUp} causes a call of {@link #finishBatch}. */
@@ -106,16 +107,24 @@ final class SeatSubscriber implements FeedTail.Subscriber {
   }
 
   private void startRead(long index) {
+    int seatCount = Math.max(expectedSeatCount, StreamSource.MIN_BUDGETED_SEATS);
+    if (!listener.tryStartRead(seatCount)) {
+      ended = true;
+      return;
+    }
     readStartIndex = index;
-    pendingRead = loader.readRanges(eventId);
+    pendingRead =
+        loader.readRanges(eventId, seatCount).whenComplete((_, _) -> listener.finishRead());
     var _ = pendingRead.thenRun(wakeUp);
   }
 
   private void finishRead(SeatLoader.Ranges ranges, long index) {
+    expectedSeatCount = ranges.seatCount();
     if (ranges.failure() != null) {
       ended = true;
       listener.endStreams(ranges.failure());
-    } else if (baseIndex > Math.max(readStartIndex, ranges.minIndex())) {
+    } else if (ranges.seatCount() > ranges.states().length
+        || baseIndex > Math.max(readStartIndex, ranges.minIndex())) {
       startRead(index);
     } else if (index >= ranges.maxIndex()) {
       if (resumeIndex > 0 && earlierChanges.join().isPresent()) {

@@ -21,9 +21,6 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
   /** More changes in one interval are merged into at most one for each state. */
   static final int MAX_SEPARATE_CHANGES = 64;
 
-  /** An event counts as having at least this many seats, for the size of its history. */
-  private static final int MIN_BUDGETED_SEATS = 16 << 10;
-
   /** A changed seat costs about this many times as much as a seat of a snapshot. */
   private static final int BYTES_PER_CHANGED_SEAT = 8;
 
@@ -40,6 +37,7 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
   private long historyIndex;
   private long historyBytes;
   private int budgetedSeatCount;
+  private boolean reading;
   private boolean released;
   private @Nullable StreamMessage snapshot;
   private volatile @Nullable View view;
@@ -79,19 +77,25 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
   }
 
   @Override
+  public synchronized boolean tryStartRead(int seatCount) {
+    reading = tryReserveSeats(Math.max(seatCount, budgetedSeatCount));
+    return reading;
+  }
+
+  @Override
+  public synchronized void finishRead() {
+    reading = false;
+    if (released) {
+      releaseResources();
+    }
+  }
+
+  @Override
   public synchronized void replaceStates(
       ResumeToken token, byte[] newStates, long baseIndex, List<SeatChange> changes) {
-    if (released) {
+    if (!tryReserveSeats(Math.max(newStates.length, StreamSource.MIN_BUDGETED_SEATS))) {
       return;
     }
-    int seatCount = Math.max(newStates.length, MIN_BUDGETED_SEATS);
-    Response refusal = budget.reserveSeats(seatCount - budgetedSeatCount);
-    if (refusal != null) {
-      releaseResources();
-      endStreams(refusal);
-      return;
-    }
-    budgetedSeatCount = seatCount;
     states = newStates;
     position = token;
     pendingChanges.clear();
@@ -110,8 +114,10 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
   @Override
   synchronized void releaseResources() {
     released = true;
-    var _ = budget.reserveSeats(-budgetedSeatCount);
-    budgetedSeatCount = 0;
+    if (!reading) {
+      var _ = budget.reserveSeats(-budgetedSeatCount);
+      budgetedSeatCount = 0;
+    }
   }
 
   @Override
@@ -154,9 +160,26 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
     return true;
   }
 
+  /** Sets the reservation to {@code seatCount}, or ends the streams and returns false. */
+  private boolean tryReserveSeats(int seatCount) {
+    if (released) {
+      return false;
+    }
+    Response refusal = budget.reserveSeats(seatCount - budgetedSeatCount);
+    if (refusal != null) {
+      releaseResources();
+      endStreams(refusal);
+      return false;
+    }
+    budgetedSeatCount = seatCount;
+    return true;
+  }
+
   private void addBatch() {
     BitSet changedSeats = new BitSet();
+    boolean needsSnapshot = false;
     for (SeatChange change : pendingChanges) {
+      needsSnapshot |= change.getSeatsCount() == 0;
       byte letter = (byte) STATE_LETTERS.charAt(change.getStateValue());
       for (int offset = 0; offset < change.getSeatsCount(); offset++) {
         states[change.getSeats(offset)] = letter;
@@ -173,7 +196,7 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
     for (SeatChange change : changes) {
       sizeBytes += BYTES_PER_CHANGE + BYTES_PER_CHANGED_SEAT * change.getSeatsCount();
     }
-    if (sizeBytes > budgetedSeatCount) {
+    if (needsSnapshot || sizeBytes > budgetedSeatCount) {
       clearHistory(index);
       return;
     }

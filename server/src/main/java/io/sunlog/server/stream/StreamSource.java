@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * it returns. Any thread may call a listener, but its calls must not overlap.
  */
 public interface StreamSource {
+  /** An event counts as having at least this many seats, for the size of its history. */
+  int MIN_BUDGETED_SEATS = 16 << 10;
+
   /** Starts a read barrier. An OK response's index covers every write acknowledged before now. */
   CompletableFuture<Response> submitBarrier();
 
@@ -55,6 +58,15 @@ public interface StreamSource {
   /** The first call is not {@link #applyChanges}. */
   interface SeatListener extends Listener {
     /**
+     * Reserves the memory for a read of {@code seatCount} seats, or ends the streams and returns
+     * false. The reservation outlasts a cancellation until {@link #finishRead}.
+     */
+    boolean tryStartRead(int seatCount);
+
+    /** May overlap with other calls. */
+    void finishRead();
+
+    /**
      * Replaces the event's map, as of {@code token}, with {@code states} after {@code changes}.
      *
      * @param states one letter a seat, or none while the event does not exist. The listener takes
@@ -64,7 +76,10 @@ public interface StreamSource {
      */
     void replaceStates(ResumeToken token, byte[] states, long baseIndex, List<SeatChange> changes);
 
-    /** Adds all further changes up to {@code index}, which may be none. */
+    /**
+     * Adds all further changes up to {@code index}, which may be none. A change without seats sends
+     * every watcher a snapshot.
+     */
     void applyChanges(List<SeatChange> changes, long index);
   }
 

@@ -60,9 +60,11 @@ public final class SeatChangeTranslator {
           Command.ExtendHold _ ->
           List.of();
       case Command.CreateEvent _, Command.DeleteEvent _, Command.AddSections _ -> null;
-      // No state changes, but a snapshot tells the watchers to read the channels again.
+      // A change without seats causes a snapshot, which tells watchers to read the channels again.
       case Command.SetChannel _ ->
-          ((Result.ChannelChanged) result).changedCount() == 0 ? List.of() : null;
+          ((Result.ChannelChanged) result).changedCount() == 0
+              ? List.of()
+              : List.of(SeatChange.newBuilder().setIndex(index).build());
       case Command.SetBlocked set -> translateBlock(index, set, (Result.BlockChanged) result);
       case Command.SeatRequest _,
           Command.PurchaseHold _,
