@@ -13,6 +13,7 @@ import io.sunlog.inventory.ResultCodec;
 import io.sunlog.server.grpc.GrpcServer;
 import io.sunlog.server.http.HttpServer;
 import io.sunlog.server.monitoring.TrafficHistory;
+import io.sunlog.server.network.ClientConnection;
 import io.sunlog.server.network.ClientMemory;
 import io.sunlog.server.network.ClientNetwork;
 import io.sunlog.server.security.ClientSecurity;
@@ -99,6 +100,13 @@ final class AdapterFixture {
     socket.setSendBufferSize(128 << 10);
     socket.connect(address);
     return socket;
+  }
+
+  /** Returns the server's side of {@code socket}. */
+  ClientConnection findConnection(Socket socket) {
+    return network
+        .getConnectionLimiter()
+        .findConnection(socket.getRemoteSocketAddress(), socket.getLocalSocketAddress());
   }
 
   RawHttpClient connectHttp() throws Exception {

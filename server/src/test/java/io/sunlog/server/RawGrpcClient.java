@@ -40,6 +40,11 @@ final class RawGrpcClient {
 
   /** Returns the stream id of a new call. */
   int startCall(MethodDescriptor<?, ?> method) throws IOException, Http2Exception {
+    return startCall(method, new DefaultHttp2Headers());
+  }
+
+  int startCall(MethodDescriptor<?, ?> method, Http2Headers addedHeaders)
+      throws IOException, Http2Exception {
     Http2Headers headers =
         new DefaultHttp2Headers()
             .method("POST")
@@ -48,6 +53,7 @@ final class RawGrpcClient {
             .path("/" + method.getFullMethodName())
             .add("content-type", "application/grpc")
             .add("te", "trailers");
+    headers.add(addedHeaders);
     lastStreamId += 2;
     ByteBuf block = Unpooled.buffer();
     try (var encoder = new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.ALWAYS_SENSITIVE)) {

@@ -81,6 +81,16 @@ final class TestConfigurations {
   /** Adds a certificate that is valid until {@code expiry}, and one token with the read role. */
   static ServerConfiguration addSecurity(
       ServerConfiguration plain, Path directory, Instant expiry, String token) throws Exception {
+    var grant = new TokenGrant("viewer", Role.READ, TokenGrant.UNLIMITED_RATE);
+    return addSecurity(plain, directory, expiry, Map.of(TokenFile.computeDigest(token), grant));
+  }
+
+  static ServerConfiguration addSecurity(
+      ServerConfiguration plain,
+      Path directory,
+      Instant expiry,
+      Map<String, TokenGrant> grantsByDigest)
+      throws Exception {
     NodeConfiguration node = plain.node();
     X509Bundle authority =
         new CertificateBuilder()
@@ -98,11 +108,7 @@ final class TestConfigurations {
             writeSecret(directory, authority.getCertificatePEM()),
             writeSecret(directory, leaf.getCertificatePEM()),
             writeSecret(directory, leaf.getPrivateKeyPEM()));
-    String grants =
-        TokenFile.formatGrants(
-            Map.of(
-                TokenFile.computeDigest(token),
-                new TokenGrant("viewer", Role.READ, TokenGrant.UNLIMITED_RATE)));
+    String grants = TokenFile.formatGrants(grantsByDigest);
     return new ServerConfiguration(
         new NodeConfiguration(
             node.clusterId(),

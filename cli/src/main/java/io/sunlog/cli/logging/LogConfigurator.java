@@ -24,6 +24,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     appender.setContext(loggerContext);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(new ConnectionLogFilter());
     appender.start();
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(appender);

@@ -78,7 +78,7 @@ final class BatchStream implements StreamObserver<EncodedRequests> {
     responses = new UnsentResponses(sendTask, account);
     executor = executorFactory.apply(responses);
     call.disableAutoRequest();
-    call.setOnReadyHandler(this::sendResponses);
+    call.setOnReadyHandler(() -> inputExecutor.execute(this::sendResponses));
     call.setOnCancelHandler(this::markClosed);
     // A call that an interceptor or gRPC closes with an error status is not cancelled.
     call.setOnCloseHandler(this::markClosed);

@@ -1,5 +1,7 @@
 package io.sunlog.server.grpc;
 
+import io.grpc.Metadata;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.sunlog.server.network.ClientConnection;
@@ -50,6 +52,17 @@ final class CallInput {
   /** The frames of a stream without a call, such as one of an unknown method, are discarded. */
   void setCall(GuardedCall startedCall) {
     call = startedCall;
+  }
+
+  /** Returns whether the call takes a single request, which is incomplete. */
+  boolean awaitsRequest() {
+    return call != null && call.hasSingleRequest() && call.acceptsMessages();
+  }
+
+  void failCall(Status status) {
+    if (call != null) {
+      call.close(status, new Metadata());
+    }
   }
 
   /** Returns whether gRPC may buffer the frame {@code data}. */

@@ -4,6 +4,7 @@ import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
 import io.grpc.ServerTransportFilter;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.buffer.ByteBufUtil;
@@ -41,6 +42,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
   private final Http2Connection.PropertyKey inputKey;
   private final Http2Connection.PropertyKey unaryKey;
   private final UnaryCalls unaryCalls;
+  private final IncompleteCalls incompleteCalls;
 
   /** The input of the call that is starting. The server's direct executor starts it at once. */
   private @Nullable CallInput startingInput;
@@ -53,10 +55,12 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     this.unaryCalls = unaryCalls;
     inputKey = streams.newKey();
     unaryKey = streams.newKey();
+    incompleteCalls = new IncompleteCalls(this::failCall, client.getAccount()::getTimeNanos);
     streams.addListener(
         new Http2ConnectionAdapter() {
           @Override
           public void onStreamClosed(Http2Stream stream) {
+            incompleteCalls.updateStream(stream, false);
             CallInput input = stream.getProperty(inputKey);
             if (input != null) {
               input.releaseMemory();
@@ -76,7 +80,10 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     channel.config().setAllocator(new FrameAllocator(channel.alloc()));
     channel
         .pipeline()
-        .addLast(new OutputMeter(client.getAccount().createTransferCharge()), unaryCalls);
+        .addLast(
+            new OutputMeter(client.getAccount().createTransferCharge()),
+            unaryCalls,
+            incompleteCalls);
   }
 
   /** Returns the filter that attaches an instance to each connection, before its first call. */
@@ -128,6 +135,9 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
       int padding,
       boolean endOfStream)
       throws Http2Exception {
+    if (!client.admitRequest()) {
+      return;
+    }
     Http2Stream stream = streams.stream(streamId);
     if (stream.getProperty(inputKey) == null && readUnaryHeaders(stream, headers, endOfStream)) {
       return;
@@ -146,6 +156,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     } finally {
       startingInput = null;
     }
+    incompleteCalls.updateStream(stream, stream.<CallInput>getProperty(inputKey).awaitsRequest());
   }
 
   /** Returns false if {@code headers} start another kind of call. */
@@ -162,6 +173,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     if (call != null) {
       stream.setProperty(unaryKey, call);
       call.readFrame(Unpooled.EMPTY_BUFFER, endOfStream);
+      incompleteCalls.updateStream(stream, call.awaitsRequest());
     }
     return true;
   }
@@ -175,6 +187,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     UnaryCall call = stream.getProperty(unaryKey);
     if (call != null) {
       call.readFrame(data, endOfStream);
+      incompleteCalls.updateStream(stream, call.awaitsRequest());
     }
     CallInput input = stream.getProperty(inputKey);
     if (input == null || !input.admitFrame(data)) {
@@ -186,6 +199,17 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
       return super.onDataRead(context, streamId, copy, padding, endOfStream);
     } finally {
       input.updateCharge();
+      incompleteCalls.updateStream(stream, input.awaitsRequest());
+    }
+  }
+
+  private void failCall(Http2Stream stream, Status status) {
+    UnaryCall call = stream.getProperty(unaryKey);
+    if (call != null) {
+      call.failCall(status);
+    } else {
+      stream.<CallInput>getProperty(inputKey).failCall(status);
+      unaryCalls.stopInputLater(stream);
     }
   }
 

@@ -14,6 +14,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.api.v1.SunlogGrpc;
 import io.sunlog.server.network.ClientNetwork;
+import io.sunlog.server.network.InputThrottle;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.security.Role;
@@ -55,8 +56,8 @@ final class SunlogService implements BindableService {
                     this::createBatchExecutor,
                     (ServerCallStreamObserver<EncodedBatch>) call,
                     getAccount(),
-                    network.getCurrentEventLoop(),
-                    network.getCurrentInputExecutor(),
+                    getThrottle().wrapExecutor(network.getCurrentEventLoop()),
+                    getThrottle().wrapExecutor(network.getCurrentInputExecutor()),
                     openStreams)));
     definition.addMethod(STREAM_LOG, ServerCalls.asyncServerStreamingCall(this::streamLog));
     definition.addMethod(STREAM_SEATS, ServerCalls.asyncServerStreamingCall(this::streamSeats));
@@ -96,6 +97,10 @@ final class SunlogService implements BindableService {
 
   private static MemoryAccount getAccount() {
     return GuardedCall.getCurrentConnection().getAccount();
+  }
+
+  private static InputThrottle getThrottle() {
+    return GuardedCall.getCurrentConnection().getThrottle();
   }
 
   private void streamLog(Message request, StreamObserver<InputStream> call) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.sunlog.api.ProtoOutput;
+import io.sunlog.api.v1.Response;
 import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.security.Caller;
 import io.sunlog.server.service.ParsedSizeLimit;
@@ -75,6 +76,10 @@ final class UnaryCall implements ResponseSink {
     }
   }
 
+  boolean awaitsRequest() {
+    return input != null && !messageReceived;
+  }
+
   /** Returns the {@link System#nanoTime} of the message's last frame: an upload is no backlog. */
   long getArrivalNanos() {
     return arrivalNanos;
@@ -103,6 +108,12 @@ final class UnaryCall implements ResponseSink {
       failCall(Status.DEADLINE_EXCEEDED.withDescription("the call expired before it started"));
       return;
     }
+    Response.Builder refusal = isCostly() ? caller.admitCostlyWork() : null;
+    if (refusal != null) {
+      callCharge.setBytes(CALL_OVERHEAD_BYTES);
+      addResponse(0, connection.recordRefusal(refusal.getMessage()));
+      return;
+    }
     try {
       byte[] bytes = takeMessage();
       if (ParsedSizeLimit.isExceeded(method.operation().getMessageType(), bytes, 0, bytes.length)) {
@@ -115,6 +126,11 @@ final class UnaryCall implements ResponseSink {
     } catch (StatusException failure) {
       failCall(failure.getStatus());
     }
+  }
+
+  private boolean isCostly() {
+    return input != null
+        && (input.isCompressed() || input.getAllocatedBytes() > Caller.MAX_CHEAP_REQUEST_BYTES);
   }
 
   private byte[] takeMessage() throws IOException, StatusException {
@@ -132,7 +148,7 @@ final class UnaryCall implements ResponseSink {
     }
   }
 
-  private void failCall(Status status) {
+  void failCall(Status status) {
     Http2Stream openStream = takeStream();
     if (openStream != null) {
       connection.sendFailure(openStream, status);

@@ -76,7 +76,10 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     this.handler = handler;
     handlerContext = client.getChannel().pipeline().context(handler);
     flushTask = new CoalescedTask(handlerContext.executor(), () -> handler.flush(handlerContext));
-    sliceTask = new CoalescedTask(network.getCurrentAfterPollExecutor(), this::executeCalls);
+    sliceTask =
+        new CoalescedTask(
+            client.getThrottle().wrapExecutor(network.getCurrentAfterPollExecutor()),
+            this::executeCalls);
   }
 
   /** Returns the call on {@code stream}, or null if it has failed with a status. */
@@ -157,7 +160,7 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
   <T> int sendResponse(Http2Stream stream, T value, BiConsumer<T, ProtoOutput> encoder) {
     ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
     output.writeFields(EMPTY_PREFIX);
-    encoder.accept(value, output);
+    client.getThrottle().runWork(() -> encoder.accept(value, output));
     ByteBuffer.wrap(output.getArray()).putInt(1, output.getSize() - EMPTY_PREFIX.length);
     stream.headersSent(false);
     handler
@@ -194,6 +197,11 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     }
     // A stream that closed during its own write would disturb the flow controller.
     written.addListener(_ -> handler.closeStreamLocal(stream, written));
+  }
+
+  /** Stops the input of {@code stream}, after the frames that gRPC has queued for it. */
+  void stopInputLater(Http2Stream stream) {
+    handlerContext.executor().execute(() -> stopInput(handler, handlerContext, stream));
   }
 
   private static void stopInput(

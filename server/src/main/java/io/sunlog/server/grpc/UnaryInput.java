@@ -51,6 +51,10 @@ final class UnaryInput {
     return message == null ? 0 : message.length;
   }
 
+  boolean isCompressed() {
+    return prefix >>> Integer.SIZE != 0;
+  }
+
   /** Returns the complete message, decompressed. */
   byte[] decodeMessage() throws IOException, StatusException {
     byte[] bytes = Objects.requireNonNull(message);

@@ -184,6 +184,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   @Override
   public <T> void addEncoded(long requestId, T value, BiConsumer<T, ProtoOutput> encoder) {
+    connection.getThrottle().runWork(() -> encodeResponse(requestId, value, encoder));
+  }
+
+  private <T> void encodeResponse(long requestId, T value, BiConsumer<T, ProtoOutput> encoder) {
     ProtoOutput output = new ProtoOutput(INITIAL_RESPONSE_CAPACITY);
     encoder.accept(value, output);
     Exchange exchange = getExchange(requestId);
@@ -227,7 +231,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-    if (inputEnded || isClosed()) {
+    if (inputEnded
+        || isClosed()
+        || (message instanceof HttpRequest && !connection.admitRequest())) {
       return;
     }
     if (message instanceof HttpRequest head) {
@@ -373,7 +379,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
   private void advanceExchanges() {
     try {
       if (!isClosed()) {
-        startAndAnswerExchanges();
+        connection.getThrottle().runWork(this::startAndAnswerExchanges);
       }
     } catch (RuntimeException | Error failure) {
       account.failConnection(failure);
@@ -411,6 +417,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
         && (startedCount == 0
             || (exchanges.getFirst().isRead()
                 && exchanges.get(startedCount).isRead()
+                // A public resource is never refused, so a connection holds one at a time.
+                && exchanges.get(startedCount).caller != null
                 && !exchanges.get(startedCount).isSeatStream));
   }
 
@@ -468,16 +476,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> imple
       } else if (exchange.isSeatStream) {
         startSeatStream(exchange);
       } else {
-        handler.executeRequest(
-            getApiCaller(exchange),
-            HttpRoutes.parseRequest(exchange.getMethod(), exchange.parseUrl(), body),
-            requestId);
+        startApiRequest(exchange, body, requestId);
       }
     } catch (IllegalArgumentException invalid) {
       if (!refuseMethod(exchange, invalid)) {
         exchange.setRefusal(Responses.createInvalid(invalid));
       }
     }
+  }
+
+  private void startApiRequest(Exchange exchange, byte[] body, long requestId) {
+    Response.Builder refusal =
+        body.length > Caller.MAX_CHEAP_REQUEST_BYTES
+            ? Objects.requireNonNull(exchange.caller).admitCostlyWork()
+            : null;
+    if (refusal != null) {
+      handler.recordOverload();
+      exchange.setRefusal(refusal);
+      return;
+    }
+    handler.executeRequest(
+        getApiCaller(exchange),
+        HttpRoutes.parseRequest(exchange.getMethod(), exchange.parseUrl(), body),
+        requestId);
   }
 
   private Caller getApiCaller(Exchange exchange) {

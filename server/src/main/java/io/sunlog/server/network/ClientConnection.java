@@ -9,19 +9,31 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.sunlog.server.security.Caller;
+import io.sunlog.server.security.CpuBudget;
+import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection of a client, over either protocol. As the first handler of its pipeline, it
- * charges the socket's buffers to the connection's account, and records the transfers' progress.
+ * charges the socket's buffers to the connection's account, and records the transfers' progress. It
+ * also charges the CPU time of the input to the {@link InputThrottle}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners release the memory after any outcome.
 public final class ClientConnection extends ChannelDuplexHandler {
   /** The objects that Netty or gRPC keep for each queued buffer. */
   public static final int BUFFER_OVERHEAD_BYTES = 256;
 
+  /** These cost about as much as a TLS handshake, so that reconnecting gains a flood little. */
+  private static final int MAX_ANONYMOUS_REQUESTS_PER_READ = 128;
+
+  /** Lets the client read its refusals, and slows one that reconnects at once. */
+  private static final long CLOSE_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Channel channel;
+  private final CpuBudget anonymousBudget;
+  private final InputThrottle throttle;
   private final ClientMemory memory;
   private final MemoryAccount account;
   private final MemoryAccount.Charge unsentOutput;
@@ -34,14 +46,17 @@ public final class ClientConnection extends ChannelDuplexHandler {
   private volatile @Nullable TlsMeter tlsMeter;
 
   private boolean inputReceived;
+  private int anonymousRequestCount;
 
   // The limiter sets these.
   volatile @Nullable Caller caller;
   volatile boolean excess;
   boolean promotionAttempted;
 
-  ClientConnection(Channel channel, ClientMemory memory) {
+  ClientConnection(Channel channel, ClientMemory memory, CpuBudget anonymousBudget) {
     this.channel = channel;
+    this.anonymousBudget = anonymousBudget;
+    throttle = new InputThrottle(channel, this::findCpuBudget);
     this.memory = memory;
     account =
         memory.openAccount(() -> isAuthenticated() || isHandshakeAdmitted(), this::closeSocket);
@@ -59,6 +74,27 @@ public final class ClientConnection extends ChannelDuplexHandler {
     return account;
   }
 
+  public InputThrottle getThrottle() {
+    return throttle;
+  }
+
+  /**
+   * Counts a request that is starting, and returns false if it must be ignored. A pause takes
+   * effect only after a read, so a read with too many requests before a token is the connection's
+   * last.
+   */
+  public boolean admitRequest() {
+    if (tlsMeter != null
+        && !isAuthenticated()
+        && ++anonymousRequestCount == MAX_ANONYMOUS_REQUESTS_PER_READ + 1) {
+      throttle.addDelay(2 * CLOSE_DELAY_NANOS, System.nanoTime());
+      channel
+          .eventLoop()
+          .schedule(account::closeConnection, CLOSE_DELAY_NANOS, TimeUnit.NANOSECONDS);
+    }
+    return anonymousRequestCount <= MAX_ANONYMOUS_REQUESTS_PER_READ;
+  }
+
   /** Returns whether the connection is beyond the cap. */
   public boolean isExcess() {
     return excess;
@@ -72,10 +108,15 @@ public final class ClientConnection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
+    // During a pause, Netty reads only after the client's FIN, and then all that the socket holds.
+    if (throttle.isPaused()) {
+      account.closeConnection();
+    }
     if (account.isClosed()) {
       input.release();
       return;
     }
+    anonymousRequestCount = 0;
     account.recordProgress(input.readableBytes());
     if (!inputReceived) {
       inputReceived = true;
@@ -85,13 +126,26 @@ public final class ClientConnection extends ChannelDuplexHandler {
     if (meter != null) {
       meter.recordInput(input);
     }
-    context.fireChannelRead(input);
+    throttle.runWork(() -> context.fireChannelRead(input));
     if (meter != null) {
       meter.updateCharge();
     }
     if (cumulation != null) {
       undecodedInput.setBytes(cumulation.isReadable() ? cumulation.capacity() : 0);
       releaseCumulation();
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    throttle.runWork(context::fireChannelReadComplete);
+  }
+
+  /** Decoders ask for input themselves while automatic reading is off. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!throttle.isPaused()) {
+      context.read();
     }
   }
 
@@ -111,6 +165,16 @@ public final class ClientConnection extends ChannelDuplexHandler {
   boolean isAuthenticated() {
     Caller latest = caller;
     return latest != null && !latest.isRevoked();
+  }
+
+  /** A listener has tokens if and only if it has TLS. The handshake is not charged. */
+  private @Nullable CpuBudget findCpuBudget() {
+    Caller latest = caller;
+    if (latest != null && !latest.isRevoked()) {
+      return latest.getCpuBudget();
+    }
+    TlsMeter meter = tlsMeter;
+    return meter != null && meter.isHandshakeDone() ? anonymousBudget : null;
   }
 
   /** gRPC adds its TLS handler only when the channel is active. */

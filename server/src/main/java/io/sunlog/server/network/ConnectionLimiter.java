@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandler.Sharable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sunlog.server.security.Caller;
+import io.sunlog.server.security.CpuBudget;
 import java.net.SocketAddress;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -38,6 +39,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private final int maxConnections;
   private final ClientMemory memory;
+  private final CpuBudget anonymousBudget = new CpuBudget(0, System.nanoTime());
   private final Map<Endpoints, ClientConnection> connectionsByEndpoints = new HashMap<>();
 
   // Both are in the order of arrival.
@@ -101,7 +103,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (excess && excessConnections.size() == MAX_EXCESS_CONNECTIONS) {
       return null;
     }
-    ClientConnection connection = new ClientConnection(accepted, memory);
+    ClientConnection connection = new ClientConnection(accepted, memory, anonymousBudget);
     Endpoints endpoints = new Endpoints(accepted.localAddress(), accepted.remoteAddress());
     connectionsByEndpoints.put(endpoints, connection);
     classifyConnection(connection, excess);

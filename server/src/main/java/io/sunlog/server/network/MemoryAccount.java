@@ -129,6 +129,11 @@ public final class MemoryAccount {
     return memory.getAvailableBytes();
   }
 
+  /** Returns the time on the monotonic clock of the connection's timeouts. */
+  public long getTimeNanos() {
+    return clock.getAsLong();
+  }
+
   public boolean isClosed() {
     return closed;
   }

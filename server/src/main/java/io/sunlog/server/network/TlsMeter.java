@@ -68,6 +68,10 @@ final class TlsMeter {
     charge.setBytes(newHandshakeBytes + bodyBytes);
   }
 
+  boolean isHandshakeDone() {
+    return handshake.isDone();
+  }
+
   /** Returns whether a handshake is in progress, and all handshakes are within their share. */
   boolean isHandshakeAdmitted() {
     return handshakeBytes > 0 && memory.hasHandshakeCapacity();

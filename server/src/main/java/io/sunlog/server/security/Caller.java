@@ -18,8 +18,15 @@ public final class Caller {
   static final Caller UNRESTRICTED =
       new Caller(new TokenGrant("anonymous", Role.ADMIN, TokenGrant.UNLIMITED_RATE));
 
+  /** A larger request is costly to parse. */
+  public static final int MAX_CHEAP_REQUEST_BYTES = 16 << 10;
+
+  /** What a seat map costs outside its connection: the query, or a gateway's upstream parser. */
+  private static final long SEAT_MAP_NANOS_PER_BYTE = 50;
+
   private final TokenGrant grant;
   private final @Nullable RateLimiter rateLimiter;
+  private final @Nullable CpuBudget cpuBudget;
   private final Set<Runnable> revocationListeners = ConcurrentHashMap.newKeySet();
   private volatile boolean revoked;
 
@@ -27,16 +34,28 @@ public final class Caller {
   private final @Nullable String clusterMismatch;
 
   Caller(TokenGrant grant) {
-    this(grant, null);
+    this(
+        grant,
+        grant.requestsPerSecond() == TokenGrant.UNLIMITED_RATE
+            ? null
+            : new CpuBudget(grant.requestsPerSecond(), System.nanoTime()),
+        null);
   }
 
-  private Caller(TokenGrant grant, @Nullable String clusterMismatch) {
+  private Caller(
+      TokenGrant grant, @Nullable CpuBudget cpuBudget, @Nullable String clusterMismatch) {
     this.grant = grant;
     this.clusterMismatch = clusterMismatch;
     rateLimiter =
         grant.requestsPerSecond() == TokenGrant.UNLIMITED_RATE
             ? null
             : RateLimiter.create(grant.requestsPerSecond());
+    this.cpuBudget = cpuBudget;
+  }
+
+  /** Returns null if the token has no rate limit. */
+  public @Nullable CpuBudget getCpuBudget() {
+    return cpuBudget;
   }
 
   /**
@@ -48,6 +67,7 @@ public final class Caller {
         ? this
         : new Caller(
             grant,
+            cpuBudget,
             "%s is %s, but this server's cluster_id is %s"
                 .formatted(
                     ClusterHeader.NAME,
@@ -135,7 +155,26 @@ public final class Caller {
         request.getDeleteEvent().getForce() && clusterMismatch == null
             ? requireRole(Role.ADMIN, "delete_event with force")
             : null;
+    if (refusal == null && request.hasGetSeatMap()) {
+      refusal = admitCostlyWork();
+    }
     return refusal == null ? admitOperation(request.getOperationCase()) : refusal;
+  }
+
+  /** Returns the refusal of a seat map, or of a large or compressed request, or null. */
+  public Response.@Nullable Builder admitCostlyWork() {
+    return cpuBudget == null || !cpuBudget.isExhausted(System.nanoTime())
+        ? null
+        : Responses.createUnknown(
+            Responses.OVERLOADED,
+            "the token %s exceeds the CPU time for its requests_per_second of %d"
+                .formatted(grant.name(), grant.requestsPerSecond()));
+  }
+
+  public void chargeSeatMap(int sizeBytes) {
+    if (cpuBudget != null) {
+      var _ = cpuBudget.chargeTime(sizeBytes * SEAT_MAP_NANOS_PER_BYTE, System.nanoTime());
+    }
   }
 
   TokenGrant getGrant() {

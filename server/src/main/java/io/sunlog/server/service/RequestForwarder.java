@@ -93,6 +93,9 @@ public final class RequestForwarder implements RequestExecutor {
           @Override
           public void onResponse(Request forwarded, Response response) {
             charge.setBytes(0);
+            if (response.hasSeatMap()) {
+              caller.chargeSeatMap(response.getSerializedSize());
+            }
             try {
               if (!isCancelled()) {
                 sendResponse(requestId, translateResponse(response));

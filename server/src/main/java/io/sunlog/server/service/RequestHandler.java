@@ -88,6 +88,21 @@ public final class RequestHandler implements RequestExecutor {
     }
   }
 
+  private record SeatMapListener(Caller caller, OutcomeListener next) implements OutcomeListener {
+    @Override
+    public void handleOutcome(long requestId, long sequence, Outcome outcome) {
+      if (outcome instanceof Outcome.Answered answer) {
+        caller.chargeSeatMap(answer.result().length);
+      }
+      next.handleOutcome(requestId, sequence, outcome);
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return next.isAbandoned();
+    }
+  }
+
   RequestHandler(
       RequestService service,
       RequestSubmitter submitter,
@@ -180,7 +195,7 @@ public final class RequestHandler implements RequestExecutor {
             RECOVER,
             EXPLAIN_CONTROLLER ->
             executeUnbatched(request, requestId);
-        default -> submitRequest(request, requestId, clock, batchListener);
+        default -> submitRequest(caller, request, requestId, clock, batchListener);
       }
     } catch (IllegalArgumentException invalid) {
       sendResponse(requestId, Responses.createInvalid(invalid));
@@ -201,7 +216,11 @@ public final class RequestHandler implements RequestExecutor {
   }
 
   private void submitRequest(
-      io.sunlog.api.v1.Request request, long requestId, BatchClock clock, Listener batchListener) {
+      Caller caller,
+      io.sunlog.api.v1.Request request,
+      long requestId,
+      BatchClock clock,
+      Listener batchListener) {
 
     Request translated = translator.translateRequest(request);
     OutcomeListener outcomeListener = batchListener;
@@ -233,6 +252,9 @@ public final class RequestHandler implements RequestExecutor {
             charge.setBytes(0);
             listener.handleOutcome(id, sequence, outcome);
           };
+    }
+    if (request.hasGetSeatMap()) {
+      outcomeListener = new SeatMapListener(caller, outcomeListener);
     }
     counter.recordRequest();
     submitter.submitRequest(translated, outcomeListener, requestId);
