@@ -20,6 +20,9 @@ final class EntryNode {
   /** The term of the leader that first committed the entry. */
   long commitTerm;
 
+  /** The true time of that commit. */
+  long commitNanos;
+
   EntryNode(QuorumConfiguration initialQuorums) {
     position = LogPosition.ORIGIN;
     entry = null;

@@ -334,9 +334,11 @@ public final class LogMonitor {
     List<EntryNode> path = new ArrayList<>();
     for (EntryNode step = node; step.getIndex() > getCommitIndex(); step = step.getParent()) {
       step.commitTerm = node.position.term();
+      step.commitNanos = rollbacks.getNowNanos();
       path.add(step);
     }
     committed.addAll(path.reversed());
+    rollbacks.recordCommit(node.position.term());
   }
 
   /** Commits the log {@code last} of a recovery's winner, which needs no further fsync. */

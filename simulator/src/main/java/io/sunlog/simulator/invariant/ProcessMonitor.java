@@ -154,6 +154,7 @@ public final class ProcessMonitor {
           promotion.requireVoter("confirmed a grant");
       case Message.Heartbeat heartbeat -> {
         observeHeartbeat(heartbeat);
+        logs.getRollbacks().recordRoundTrips(heartbeat.roundTripMicros());
         peerWatermarks.observeSentHeartbeat(recipients, heartbeat);
       }
       case Message.Append append -> {

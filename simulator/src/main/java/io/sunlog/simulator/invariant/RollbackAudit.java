@@ -7,11 +7,14 @@ import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.invariant.Participation.Contact;
 import io.sunlog.simulator.invariant.Participation.Kind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -21,16 +24,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Traces a violation to the one case outside the fault model: every holder of a write or a vote was
  * unreachable or had lost it, and one of them, after a block-level rollback without evidence, was
- * in the very quorum that missed it.
+ * in the very quorum that missed it. A missed write must be within the documented second.
  */
 public final class RollbackAudit {
   /** The protocol's wait for the holders, in true time, less a margin for the clocks' errors. */
   static final long MIN_HOLDER_WAIT_NANOS = 3500 * Timeouts.MILLISECOND;
 
+  /** The documented span of the commits that the case can lose, by the committer's clock. */
+  private static final long MAX_LOSS_SPAN_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** A round trip's excess over this extends the span. */
+  private static final long INCLUDED_ROUND_TRIP_NANOS = 250 * Timeouts.MILLISECOND;
+
   private final LogMonitor logs;
   private final LongSupplier trueClock;
   private final Map<Integer, List<DiskLoss>> lossesByReplica = new HashMap<>();
   private final List<Participation> participations = new ArrayList<>();
+  private final Map<Long, Long> lastCommitNanosByTerm = new HashMap<>();
+
+  /** The excess of the longest round trip in a heartbeat, by the time of its sending. */
+  private final NavigableMap<Long, Long> excessNanosByTime = new TreeMap<>();
 
   RollbackAudit(LogMonitor logs, LongSupplier trueClock) {
     this.logs = logs;
@@ -59,6 +72,39 @@ public final class RollbackAudit {
     participations.add(participation);
   }
 
+  void recordCommit(long term) {
+    lastCommitNanosByTerm.put(term, getNowNanos());
+  }
+
+  void recordRoundTrips(int[] roundTripMicros) {
+    long excessNanos =
+        1000L * Arrays.stream(roundTripMicros).max().orElse(0) - INCLUDED_ROUND_TRIP_NANOS;
+    if (excessNanos > 0) {
+      excessNanosByTime.merge(getNowNanos(), excessNanos, Math::max);
+    }
+  }
+
+  /** Returns whether each commit of {@code log} after {@code index} is among its term's last. */
+  private boolean isWithinLossSpan(EntryNode log, long index) {
+    for (EntryNode entry = log; entry.getIndex() > index; entry = entry.getParent()) {
+      Long lastNanos = lastCommitNanosByTerm.get(entry.commitTerm);
+      if (lastNanos == null) {
+        continue;
+      }
+      long excessNanos =
+          excessNanosByTime
+              .subMap(entry.commitNanos - MAX_LOSS_SPAN_NANOS, true, lastNanos, true)
+              .values()
+              .stream()
+              .reduce(0L, Math::max);
+      if ((lastNanos - entry.commitNanos) * MachineClock.MIN_RATE
+          > MAX_LOSS_SPAN_NANOS + excessNanos) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private @Nullable String traceDivergence(Divergence divergence, Participation participation) {
     return switch (divergence) {
       case Divergence.ForkedLog(EntryNode first, EntryNode second) ->
@@ -83,6 +129,9 @@ public final class RollbackAudit {
     List<Long> laterTerms =
         listTermStarts(later, commonIndex).stream().map(node -> node.position.term()).toList();
     if (participation.kind() == Kind.VOTE && laterTerms.contains(participation.subject())) {
+      if (!isWithinLossSpan(earlier, commonIndex)) {
+        return null;
+      }
       return findFirst(
           missed.stream()
               .filter(entry -> entry.position.term() < participation.subject())
@@ -103,6 +152,7 @@ public final class RollbackAudit {
       return participation.kind() == Kind.PROBE_REPLY
               && participation.subject() == read.gateway()
               && participation.timeNanos() >= read.submissionNanos()
+              && isWithinLossSpan(read.applied(), read.answerIndex())
           ? findFirst(
               Stream.iterate(
                       read.applied(),
