@@ -4,6 +4,7 @@ import io.sunlog.core.consensus.leader.ProposalQueue;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
+import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.PendingResults;
@@ -104,7 +105,7 @@ final class CommandProposer {
 
   /**
    * A barrier that begins after {@code batch} has arrived covers the {@code issueIndex} of every id
-   * from this log. An id beyond it comes from a log that a recovery has truncated.
+   * from this log. An id beyond it comes from another log or another recovery.
    */
   private void verifyIssueIndexes(PendingCommandBatch batch) {
     CommandBatch commands = batch.commands;
@@ -116,20 +117,26 @@ final class CommandProposer {
             ResultSink.createUnboundedSink(
                 results -> {
                   if (results.getOutcome(0) instanceof Outcome.Answered answer) {
-                    batch
-                        .getResults()
-                        .deliverResults(expireSessionsAfter(answer.index(), commands));
+                    batch.getResults().deliverResults(refuseIdsAfter(answer.index(), commands));
                   }
                 }));
     batch.barrier = queries;
     reads.addBatch(queries);
   }
 
-  private static ResultBatch expireSessionsAfter(long index, CommandBatch commands) {
+  /**
+   * Nothing records these answers. So only an id of another random index range is expired, as this
+   * log never reaches that. One of a former log with the same cluster id can become valid.
+   */
+  private static ResultBatch refuseIdsAfter(long index, CommandBatch commands) {
     ResultBatch results = new ResultBatch(1);
     for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
       if (cursor.getIssueIndex() > index) {
-        results.addOutcome(cursor.getPosition(), new Outcome.SessionExpired());
+        results.addOutcome(
+            cursor.getPosition(),
+            cursor.getIssueIndex() >= IndexRanges.MIN_START_INDEX
+                ? new Outcome.SessionExpired()
+                : Outcome.Refused.UNISSUED_CLIENT_ID);
       }
     }
     return results;

@@ -113,7 +113,12 @@ public final class RequestTranslator {
                       + ", so this change has no effect; check the status, and repeat it if it is"
                       + " still needed");
       case Outcome.Completed completed -> Responses.createOk().setIndex(completed.index());
-      case Outcome.Refused refused -> Responses.createInvalid(Responses.REFUSED, refused.message());
+      case Outcome.Refused refused ->
+          Responses.createInvalid(
+              refused.equals(Outcome.Refused.UNISSUED_CLIENT_ID)
+                  ? Responses.INVALID_CLIENT_ID
+                  : Responses.REFUSED,
+              refused.message());
       case Outcome.NotEnabled refused ->
           Responses.createInvalid(Responses.NOT_ENABLED, refused.message());
       case Outcome.SequenceReused _ ->

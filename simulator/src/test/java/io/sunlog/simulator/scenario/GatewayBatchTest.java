@@ -71,7 +71,7 @@ class GatewayBatchTest extends Scenario {
     Call order = submitOrder(LONDON_1, SEAT);
 
     assertThat(awaitOk(order).getLatency()).isLessThan(ofMillis(400));
-    assertThat(awaitOutcome(held)).isEqualTo(new Outcome.SessionExpired());
+    assertThat(awaitOutcome(held)).isEqualTo(Outcome.Refused.UNISSUED_CLIENT_ID);
     assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isEqualTo(lastIndex + 1);
     healAndCheckHistory();
   }

@@ -46,7 +46,11 @@ public sealed interface Outcome {
   record Completed(long index, byte[] detail) implements Outcome {}
 
   /** This attempt was not executed, and {@code message} says why. */
-  record Refused(String message) implements Outcome {}
+  record Refused(String message) implements Outcome {
+    /** The write's client id has an issue index that this log has not reached, but may. */
+    public static final Refused UNISSUED_CLIENT_ID =
+        new Refused("the client id was not issued by this log; take a new one");
+  }
 
   /** This attempt was not executed, because the cluster version does not enable the request yet. */
   record NotEnabled(String message) implements Outcome {}
