@@ -71,7 +71,7 @@ final class Replayer {
         Restorer.restoreState(
             clusterId,
             header.getLastIndex(),
-            factory.getStateMachineName(),
+            StateMachineGuard.getValidName(factory),
             configuration,
             (storage, firstIndex) -> {
               AppliedState state = loadBase(manifest, storage);

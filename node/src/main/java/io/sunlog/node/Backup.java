@@ -34,6 +34,9 @@ public record Backup(
     verified.validateState(factory);
     Backup backup = verified.getBackup();
     return new Backup(
-        backup.clusterId, backup.creationTime, backup.image, factory.getStateMachineName());
+        backup.clusterId,
+        backup.creationTime,
+        backup.image,
+        StateMachineGuard.getValidName(factory));
   }
 }

@@ -69,7 +69,8 @@ public final class OfflineBackup {
           "the data directory has neither a valid snapshot nor a log from index 1; use another"
               + " replica's");
     }
-    return new OfflineBackup(directory, loader, membership, factory.getStateMachineName());
+    return new OfflineBackup(
+        directory, loader, membership, StateMachineGuard.getValidName(factory));
   }
 
   /**

@@ -24,6 +24,9 @@ public final class StateMachineGuard {
   /** The state machines with this prefix have never had the default name. */
   private static final String RESERVED_PREFIX = "sunlog-";
 
+  /** The default name is stored with the factory's top-level class. No valid name has a colon. */
+  private static final String CLASS_PREFIX = StateMachineFactory.DEFAULT_NAME + ":";
+
   /** Thrown for the data of another state machine. */
   public static final class MismatchException extends IOException {
     private static final long serialVersionUID = 1;
@@ -44,14 +47,25 @@ public final class StateMachineGuard {
     this.factory = factory;
     nameStored = storedName != null;
     String name = getValidName(factory);
-    if (storedName != null
-        && !storedName.equals(name)
-        && !(storedName.equals(StateMachineFactory.DEFAULT_NAME)
-            && !name.startsWith(RESERVED_PREFIX))) {
+    if (storedName != null && !acceptsName(storedName, name)) {
       throw new MismatchException(
-          "%s belongs to the state machine \"%s\", but this program runs \"%s\""
-              .formatted(source, storedName, name));
+          "%s belongs to the state machine \"%s\", but this program runs \"%s\"%s"
+              .formatted(
+                  source,
+                  storedName,
+                  name,
+                  storedName.startsWith(CLASS_PREFIX) && name.startsWith(CLASS_PREFIX)
+                      ? "; if its factory's class was only renamed, override getStateMachineName"
+                      : ""));
     }
+  }
+
+  /** Returns whether a program with {@code name} may open the data of {@code storedName}. */
+  public static boolean acceptsName(String storedName, String name) {
+    return storedName.equals(name)
+        || (!name.startsWith(RESERVED_PREFIX)
+            && (storedName.equals(StateMachineFactory.DEFAULT_NAME)
+                || (storedName.startsWith(CLASS_PREFIX) && !name.startsWith(CLASS_PREFIX))));
   }
 
   /** Throws {@link MismatchException} unless {@code directory} belongs to {@code factory}. */
@@ -96,15 +110,18 @@ public final class StateMachineGuard {
     var _ = new StateMachineGuard(source, storedName, factory);
   }
 
-  /** Returns the name of {@code factory}, or throws {@link IllegalArgumentException}. */
-  static String getValidName(StateMachineFactory factory) {
+  /** Returns the name to store for {@code factory}, or throws {@link IllegalArgumentException}. */
+  public static String getValidName(StateMachineFactory factory) {
     String name = factory.getStateMachineName();
     if (name == null || !NAME_PATTERN.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "getStateMachineName returned \"%s\"; expected 1 to 64 letters, digits, '.', '_' or '-'"
               .formatted(name));
     }
-    return name;
+    // Nested, anonymous and generated classes have the name of their top-level class before a '$'.
+    return name.equals(StateMachineFactory.DEFAULT_NAME)
+        ? CLASS_PREFIX + factory.getClass().getName().replaceFirst("\\$.*", "")
+        : name;
   }
 
   /** Returns a form of {@code reader} that also verifies the log's commands, before any repair. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.StateMachineFile;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
 import java.io.DataInputStream;
@@ -27,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class EmbeddedBackupTest {
+  private static final String COUNTER_NAME = "unnamed:io.sunlog.node.CounterMachine";
+
   private record NamedFactory(String name, boolean recognizesCommands)
       implements StateMachineFactory {
     NamedFactory(String name) {
@@ -141,7 +145,7 @@ final class EmbeddedBackupTest {
           List.of(new NamedFactory("ledger"), CounterMachine.FACTORY)) {
         String message =
             "belongs to the state machine \"counter\", but this program runs \"%s\""
-                .formatted(other.getStateMachineName());
+                .formatted(other.equals(CounterMachine.FACTORY) ? COUNTER_NAME : "ledger");
         assertThatThrownBy(() -> source.startNode(0, other)).hasMessageContaining(message);
         assertThatThrownBy(() -> Backups.writeOfflineBackup(configuration, other, getFile()))
             .hasMessageContaining(message);
@@ -152,6 +156,35 @@ final class EmbeddedBackupTest {
         assertThat(directory.resolve("restored")).doesNotExist();
         Files.delete(getFile());
       }
+    }
+  }
+
+  /** WRONG-333. */
+  @Test
+  void unnamedProgramRefusesTheDataOfAnotherUnnamedOne() throws IOException {
+    StateMachineFactory other = new NamedFactory(StateMachineFactory.DEFAULT_NAME);
+    try (InProcessCluster source = createStoppedSource(CounterMachine.FACTORY)) {
+      NodeConfiguration configuration = source.createConfiguration("test", 0);
+      String remedy = "override getStateMachineName";
+
+      assertThatThrownBy(() -> source.startNode(0, other)).hasMessageContaining(remedy);
+      assertThatThrownBy(() -> Backups.writeOfflineBackup(configuration, other, getFile()))
+          .hasMessageContaining(remedy);
+      Backups.writeOfflineBackup(configuration, CounterMachine.FACTORY, getFile());
+      assertThatThrownBy(() -> restoreAndReadCounter(other)).hasMessageContaining(remedy);
+    }
+  }
+
+  @Test
+  void unnamedDirectoryWithoutAClassGetsThatOfItsNextStart() throws IOException {
+    try (InProcessCluster source = createStoppedSource(CounterMachine.FACTORY)) {
+      var files = LocalFileSystem.open(source.createConfiguration("test", 0).dataDirectory());
+      StateMachineFile.recordName(files, StateMachineFactory.DEFAULT_NAME);
+
+      source.startNode(0, CounterMachine.FACTORY);
+
+      assertThat(source.readCounter(0)).isEqualTo(7);
+      assertThat(StateMachineFile.readName(files)).isEqualTo(COUNTER_NAME);
     }
   }
 
@@ -174,7 +207,7 @@ final class EmbeddedBackupTest {
   void unnamedDirectoryAcceptsAFirstNameThatIsNotReserved() throws IOException {
     try (InProcessCluster source = createStoppedSource(CounterMachine.FACTORY)) {
       assertThatThrownBy(() -> source.startNode(0, new NamedFactory("sunlog-inventory")))
-          .hasMessageContaining("belongs to the state machine \"unnamed\"");
+          .hasMessageContaining("belongs to the state machine \"" + COUNTER_NAME + "\"");
 
       source.startNode(0, new NamedFactory("counter"));
 
@@ -204,7 +237,7 @@ final class EmbeddedBackupTest {
 
       source.startNode(0, CounterMachine.FACTORY);
       assertThat(source.readCounter(0)).isEqualTo(7);
-      assertThat(nameFile).content(ISO_8859_1).endsWith("unnamed");
+      assertThat(nameFile).content(ISO_8859_1).endsWith(COUNTER_NAME);
     }
   }
 

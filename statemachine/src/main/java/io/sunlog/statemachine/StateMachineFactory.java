@@ -5,7 +5,10 @@ import java.io.IOException;
 
 /** Creates state machines. Any thread may call it. */
 public interface StateMachineFactory {
-  /** The name of a factory that has none. A factory with a name accepts the data of this one. */
+  /**
+   * The name of a factory that has none. Its data is accepted by the factories of the same
+   * top-level class, and by any factory with a name.
+   */
   String DEFAULT_NAME = "unnamed";
 
   /** Returns a new instance with the state of an empty log. A replica keeps one for its scopes. */

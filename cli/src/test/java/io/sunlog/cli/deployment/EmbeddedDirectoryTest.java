@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.cli.Execution;
+import io.sunlog.core.execution.machine.StateImage;
+import io.sunlog.core.model.support.Digests;
+import io.sunlog.inventory.Command;
+import io.sunlog.inventory.CommandCodec;
+import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.Backup;
 import io.sunlog.node.Backups;
 import io.sunlog.node.NodeBuilder;
 import io.sunlog.node.NodeConfiguration;
@@ -14,7 +20,10 @@ import io.sunlog.node.SunlogNode;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StateMachineFactory;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(120)
 class EmbeddedDirectoryTest {
+  private static final String OWNER =
+      "belongs to the state machine \"unnamed:io.sunlog.cli.deployment.EmbeddedDirectoryTest\"";
+
   /** Counts its commands, and uses only methods that 30b2e9ac had. */
   private static final class CommandCounter implements StateMachine, StateMachineFactory {
     private int count;
@@ -84,8 +96,7 @@ class EmbeddedDirectoryTest {
     if (upgraded) {
       assertThat(readCount("counters", data)).isEqualTo("3");
     }
-    String reason =
-        upgraded ? "belongs to the state machine \"unnamed\"" : "belongs to another state machine";
+    String reason = upgraded ? OWNER : "belongs to another state machine";
 
     Execution backup = executeCommand("backup", file.toString(), "--data-directory=" + data);
     Execution log = executeCommand("log", "--data-directory=" + data);
@@ -102,7 +113,7 @@ class EmbeddedDirectoryTest {
   void backupOfTheOldDirectoryRestoresOnlyInItsProgram() throws Exception {
     Backups.writeOfflineBackup(configureNode("counters", data), new CommandCounter(), file);
 
-    assertCommandsRefuse(file, "belongs to the state machine \"unnamed\"");
+    assertCommandsRefuse(file, OWNER);
     Path restored = directory.resolve("restored");
     Backups.restoreBackup(file, configureNode("restored", restored), new CommandCounter());
     assertThat(readCount("restored", restored)).isEqualTo("3");
@@ -116,6 +127,26 @@ class EmbeddedDirectoryTest {
     assertCommandsRefuse(stateless, "belongs to another state machine");
     assertThatThrownBy(() -> Backups.restoreBackup(stateless, configuration, new CommandCounter()))
         .hasMessageContaining("has a state that cannot be restored");
+  }
+
+  /** WRONG-333: without its feed, that file equals a ticket server's backup without events. */
+  @Test
+  void oldBackupHasTheStateOfAnInventoryOfRecords() throws Exception {
+    StateImage image = Backup.readFile(content.resolve("stateless.backup")).image();
+    var stored = new ByteArrayOutputStream();
+    image.stateMachine().writeTo(new DataOutputStream(stored));
+    StateMachine stateless =
+        new InventoryFactory()
+            .restoreSnapshot(new DataInputStream(new ByteArrayInputStream(stored.toByteArray())));
+    StateMachine valid = new InventoryFactory().createEmpty();
+
+    valid.apply(
+        image.index(),
+        image.logTimeMillis(),
+        CommandCodec.encodeCommand(new Command.AppendRecord(new byte[1])));
+
+    assertThat(Digests.computeDigest(stateless.captureSnapshot()))
+        .isEqualTo(Digests.computeDigest(valid.captureSnapshot()));
   }
 
   @ParameterizedTest

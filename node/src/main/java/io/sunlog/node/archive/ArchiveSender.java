@@ -11,6 +11,7 @@ import io.sunlog.node.CapturedState;
 import io.sunlog.node.FeedPage;
 import io.sunlog.node.FeedUnavailableException;
 import io.sunlog.node.NodeConfiguration;
+import io.sunlog.node.StateMachineGuard;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.node.archive.ArchiveStreams.BaseStart;
 import io.sunlog.node.archive.ArchiveStreams.Checkpoint;
@@ -55,7 +56,7 @@ public final class ArchiveSender {
     origin =
         new Origin(
             configuration.clusterId(),
-            factory.getStateMachineName(),
+            StateMachineGuard.getValidName(factory),
             configuration.membership(),
             List.of());
   }

@@ -4,6 +4,7 @@ import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.node.BackupFormat;
+import io.sunlog.node.StateMachineGuard;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -32,9 +33,11 @@ public final class ArchiveStreams {
    */
   public record Origin(
       String clusterId, String stateMachineName, Membership membership, List<Long> epochIds) {
-    /** Ignores the membership, whose regions an operator can rename. */
+    /** Ignores the membership, whose regions an operator can rename, and a program's first name. */
     public boolean hasSameOwner(Origin other) {
-      return clusterId.equals(other.clusterId) && stateMachineName.equals(other.stateMachineName);
+      return clusterId.equals(other.clusterId)
+          && (StateMachineGuard.acceptsName(stateMachineName, other.stateMachineName)
+              || StateMachineGuard.acceptsName(other.stateMachineName, stateMachineName));
     }
 
     /** Returns whether both are known to descend from one bootstrap. */
