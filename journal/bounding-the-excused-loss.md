@@ -10,5 +10,5 @@ The audit has its own constants, so that a changed window in `core` does not cha
 | The age at the time of the loss | The holders can fail "however much later" |
 | One span for all lost entries | Each leader has its own window, and a successor need not know of its predecessor's commits |
 
-**Evidence.** `RollbackAuditTest.excusesOnlyTheLastSecondOfCommits`. The scripted losses of `VolumeRollbackTest` and `BlockLevelRollbackTest` pass as before.
+**Evidence.** `RollbackAuditTest.excusesOnlyTheLastSecondOfCommits`. The scripted losses of `BlockLevelRollbackTest` and `RollbackExcuseTest` are judged as before.
 Of 3,000 seeds of `--profile rollbacks` from 465000000, none failed. But none had a loss to excuse either, although 385 had an undetected old disk, so that campaign says nothing about the bound.

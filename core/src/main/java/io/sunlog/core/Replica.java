@@ -194,12 +194,13 @@ public final class Replica {
             scopeMachine,
             batchExecutor,
             new ApplierListener());
-    stateComparison = new StateComparison(context, local, applier);
+    stateComparison = new StateComparison(context, local, metadata, applier);
     snapshotter = new Snapshotter(context, local, executionWriter, applier, snapshot);
     uploader = new Uploader(context, local, applier, snapshotter);
     downloader = new Downloader(context);
     snapshotReceiver =
-        new SnapshotReceiver(context, local, revertDetector, applier, loader, downloader);
+        new SnapshotReceiver(
+            context, local, revertDetector, stateComparison, applier, loader, downloader);
     follower = new Follower(context, local, log, terms, recovery, revertDetector, applier);
 
     catchUp = new CatchUp(context, local, follower, snapshotReceiver, downloader);

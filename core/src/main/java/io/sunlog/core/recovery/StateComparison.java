@@ -11,19 +11,24 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogView;
-import java.util.function.LongPredicate;
+import io.sunlog.core.state.durable.Metadata;
 
 /**
  * Keeps the state from an anonymous epoch out of use until a majority of the replicas has the same.
  *
  * <p>A replica of such an epoch can have applied other entries than its peers, however long ago,
  * which {@link LogComparison} cannot see. So each one stops before the log's first {@link
- * Payload.StateCheck}, and reports the digest of its state there in its heartbeats. See
- * journal/comparing-anonymous-logs.md.
+ * Payload.StateCheck}, and reports the digest of its state there in its heartbeats. A state that
+ * came from a peer says nothing about that peer, so its replica abstains. See
+ * journal/comparing-anonymous-logs.md and journal/loss-313-a-copied-state-votes.md.
  */
 public final class StateComparison {
+  /** Reported instead of the unconfirmed digest of a state that came from a peer. */
+  private static final long ABSTENTION = 1;
+
   private final ReplicaContext context;
   private final LocalState local;
+  private final Metadata metadata;
   private final Applier applier;
 
   /** No unapplied entry through this index is a state check. */
@@ -33,7 +38,9 @@ public final class StateComparison {
   private long ownDigest = Digests.NONE;
   private boolean conflictReported;
 
-  public StateComparison(ReplicaContext context, LocalState local, Applier applier) {
+  public StateComparison(
+      ReplicaContext context, LocalState local, Metadata metadata, Applier applier) {
+    this.metadata = metadata;
     this.context = context;
     this.local = local;
     this.applier = applier;
@@ -43,7 +50,15 @@ public final class StateComparison {
   /** Returns the digest at the first state check, or {@link Digests#NONE} before it. */
   public long getDigest() {
     long confirmedDigest = applier.getState().getConfirmedDigest();
-    return confirmedDigest == Digests.NONE ? ownDigest : confirmedDigest;
+    if (confirmedDigest != Digests.NONE) {
+      return confirmedDigest;
+    }
+    return ownDigest != Digests.NONE && metadata.isStateFromPeer() ? ABSTENTION : ownDigest;
+  }
+
+  /** Records that a peer's snapshot will replace the state. That must be durable before it does. */
+  public void recordSnapshotInstall() {
+    metadata.setStateFromPeer(isPending());
   }
 
   public void completeDigest(DiskEvent.SnapshotDigested event) {
@@ -53,7 +68,7 @@ public final class StateComparison {
   /**
    * Limits the applier. Call it before that takes newly committed entries.
    *
-   * @throws IllegalStateException if a majority of the replicas has another state
+   * @throws IllegalStateException if the peers have confirmed another state
    */
   public void flush() {
     if (isPending() && ownDigest != Digests.NONE) {
@@ -92,26 +107,33 @@ public final class StateComparison {
   }
 
   private void compareDigests() {
-    int majority = context.getReplicaCount() / 2 + 1;
-    if (1 + countPeers(digest -> digest == ownDigest) >= majority) {
+    int voterCount = context.getReplicaCount() - countReplicas(ABSTENTION);
+    if (voterCount == 0 && context.getSelf() == 0) {
+      // No original is left, so any one state will do.
+      metadata.setStateFromPeer(false);
+      voterCount = 1;
+    }
+    if (isDecided(ownDigest, voterCount)) {
       applier.getState().confirmDigest(ownDigest);
+      metadata.setStateFromPeer(false);
       return;
     }
-    int maxGroupSize = 0;
+    boolean conflict = false;
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       long peerDigest = getPeerDigest(peer);
-      if (peerDigest != Digests.NONE && peerDigest != ownDigest) {
-        maxGroupSize = Math.max(maxGroupSize, countPeers(digest -> digest == peerDigest));
+      if (!isVote(peerDigest) || peerDigest == ownDigest) {
+        continue;
       }
+      if (isDecided(peerDigest, voterCount)) {
+        throw new IllegalStateException(
+            ("this replica is fenced: its state at index %d differs from that of %d peers, as it"
+                 + " applied other entries under an earlier release. This directory keeps its data."
+                 + " To join the peers, move it away and start the replica on an empty one")
+                .formatted(scannedIndex, countReplicas(peerDigest)));
+      }
+      conflict = true;
     }
-    if (maxGroupSize >= majority) {
-      throw new IllegalStateException(
-          ("this replica is fenced: its state at index %d differs from that of %d peers, as it"
-                  + " applied other entries under an earlier release. This directory keeps its"
-                  + " data. To join the peers, move it away and start the replica on an empty one")
-              .formatted(scannedIndex, maxGroupSize));
-    }
-    if (maxGroupSize > 0 && !conflictReported) {
+    if (conflict && !conflictReported) {
       conflictReported = true;
       context.reportEvent(
           ProtocolEvent.UNRELATED_EPOCH_DETECTED,
@@ -121,8 +143,26 @@ public final class StateComparison {
     }
   }
 
-  private int countPeers(LongPredicate condition) {
-    return local.peers().countPeers(peer -> condition.test(getPeerDigest(peer)));
+  /**
+   * Only a replica that has confirmed its digest applies the check. Its result must prevail,
+   * because the replicas that outvoted another state can have lost their disks since.
+   */
+  private boolean isDecided(long digest, int voterCount) {
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      if (isVote(getPeerDigest(peer)) && local.peers().getFeed(peer).lastIndex() > scannedIndex) {
+        return getPeerDigest(peer) == digest;
+      }
+    }
+    return 2 * countReplicas(digest) > voterCount;
+  }
+
+  private static boolean isVote(long digest) {
+    return digest != Digests.NONE && digest != ABSTENTION;
+  }
+
+  private int countReplicas(long digest) {
+    return (getDigest() == digest ? 1 : 0)
+        + local.peers().countPeers(peer -> getPeerDigest(peer) == digest);
   }
 
   private long getPeerDigest(int peer) {

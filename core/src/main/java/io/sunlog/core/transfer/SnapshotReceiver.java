@@ -11,6 +11,7 @@ import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.recovery.RevertDetector;
+import io.sunlog.core.recovery.StateComparison;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -47,6 +48,7 @@ public final class SnapshotReceiver {
   private final ReplicaContext context;
   private final LocalState local;
   private final RevertDetector revertDetector;
+  private final StateComparison stateComparison;
   private final Applier applier;
   private final StateLoader loader;
   private final Downloader downloader;
@@ -58,12 +60,14 @@ public final class SnapshotReceiver {
       ReplicaContext context,
       LocalState local,
       RevertDetector revertDetector,
+      StateComparison stateComparison,
       Applier applier,
       StateLoader loader,
       Downloader downloader) {
     this.context = context;
     this.local = local;
     this.revertDetector = revertDetector;
+    this.stateComparison = stateComparison;
     this.applier = applier;
     this.loader = loader;
     this.downloader = downloader;
@@ -166,14 +170,13 @@ public final class SnapshotReceiver {
     return loader.takeState(event.snapshot());
   }
 
-  /** A restart must not recover {@code snapshot} without {@code lastEntryDigest}. */
+  /** A restart must not recover {@code snapshot} without its origin and {@code lastEntryDigest}. */
   private void startInstall(SnapshotDescriptor snapshot, @Nullable Long lastEntryDigest) {
     DiskRequest install = new DiskRequest.InstallSnapshot(snapshot, loader);
-    if (lastEntryDigest == null) {
-      context.submitDiskRequest(install);
-      return;
+    stateComparison.recordSnapshotInstall();
+    if (lastEntryDigest != null) {
+      revertDetector.recordSnapshotDigest(new EntryDigest(snapshot.position(), lastEntryDigest));
     }
-    revertDetector.recordSnapshotDigest(new EntryDigest(snapshot.position(), lastEntryDigest));
     local.disk().runWhenDurable(() -> context.submitDiskRequest(install));
   }
 

@@ -1,24 +1,36 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.state.context.ProtocolEvent.UNRELATED_EPOCH_DETECTED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs of one anonymous epoch. {@link RevertedMachineTest} has the forks that end a log. */
 class LogComparisonTest extends Scenario {
+  /** These receive none of the earlier release's entries from the sale on. */
+  private int[] laggingReplicas = {};
+
   @BeforeEach
   void useSmallLimits() {
     useShortLinks();
@@ -129,6 +141,79 @@ class LogComparisonTest extends Scenario {
     assertThat(getReplica(TOKYO_1).isRunning()).isFalse();
   }
 
+  /** LOSS-313. Four replicas have each state, so a copy of either must not decide. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfAnUnconfirmedSnapshotFencesNoReplica(boolean wiped) throws IOException {
+    laggingReplicas = new int[] {8};
+    stopWithDivergedReplicas(0, 1, 2, 3);
+    applyToReplicas(SimulatedReplica::expectFailure, getAllReplicas());
+    if (wiped) {
+      getReplica(8).wipeDisk();
+    }
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(30));
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(8);
+    assertAllReplicasRun();
+    getReplica(8).losePower();
+    getReplica(8).startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertAllReplicasRun();
+    assertThat(getReporters(UNRELATED_EPOCH_DETECTED)).contains(0, 4);
+  }
+
+  @ParameterizedTest(name = "{0} copies, {1} replicas down")
+  @CsvSource({"4, 2", "5, 0"})
+  void majorityOfTheOriginalStatesSuffices(int copyCount, int absentCount) throws IOException {
+    laggingReplicas = IntStream.range(REPLICA_COUNT - copyCount, REPLICA_COUNT).toArray();
+    runEarlierReleaseWithSale(SEAT);
+    int[] running = IntStream.range(absentCount, REPLICA_COUNT).toArray();
+
+    applyToReplicas(SimulatedReplica::startProcess, running);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).contains(laggingReplicas[0]);
+    assertWritesResume(running);
+    healAndCheckHistory();
+  }
+
+  /** The majority that confirmed a state can be gone when the diverged replica returns. */
+  @Test
+  void confirmedStateFencesADivergedReplicaWithoutAMajority() throws IOException {
+    stopWithDivergedReplicas(TOKYO_1);
+    int[] peers = getReplicasExcept(TOKYO_1);
+    applyToReplicas(SimulatedReplica::startProcess, peers);
+    assertWritesResume(peers);
+    applyToReplicas(SimulatedReplica::killProcess, 3, 4, 5, 6, 7, 8);
+
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReplica(TOKYO_1).isRunning()).isFalse();
+  }
+
+  /** The two absent replicas could have other entries than the two that run. */
+  @Test
+  @ExpectedToFail(value = "LOSS-313", withExceptions = AssertionError.class)
+  void copyOfAnUnconfirmedLogConfirmsNoState() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {4, 5, 6, 7, 8};
+    runEarlierReleaseWithSale(SEAT);
+
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(0, 1));
+    cluster.runFor(ofSeconds(10));
+    Call order = submitOrder(2, SEAT + 1);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(order.isOk()).isFalse();
+  }
+
+  private void assertAllReplicasRun() {
+    assertThat(IntStream.of(getAllReplicas())).allMatch(replica -> getReplica(replica).isRunning());
+  }
+
   private void stopWithDivergedReplicas(int... replicas) throws IOException {
     runEarlierReleaseWithSale(SEAT + 1);
     Map<Integer, MemoryFileSystem> divergedDisks = new TreeMap<>();
@@ -146,9 +231,15 @@ class LogComparisonTest extends Scenario {
   private void runEarlierReleaseWithSale(int seat) throws IOException {
     builder.setFeedRetentionBytes(4 << 20);
     startCluster();
+    Rule lag =
+        network.dropMessages(
+            envelope ->
+                IntStream.of(laggingReplicas).anyMatch(replica -> replica == envelope.recipient())
+                    && envelope.message().getLane() != Lane.CONTROL);
     sellSeat(TOKYO_1, seat);
     appendRecords(TOKYO_1);
     stopEarlierRelease();
+    lag.releaseMessages();
   }
 
   private void appendRecords(int gateway) {

@@ -57,6 +57,7 @@ public final class Metadata implements MetadataView {
   private boolean copied;
   private boolean bootstrapConsumed;
   private boolean ownTail;
+  private boolean stateFromPeer;
   private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition witnessedCommit = LogPosition.ORIGIN;
   private long diskCounter;
@@ -130,6 +131,7 @@ public final class Metadata implements MetadataView {
       snapshotDigests.add(
           new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
     }
+    stateFromPeer = input.hasRemaining() && input.get() != 0;
   }
 
   private void copyLegacyFields(LegacyMetadata legacy) {
@@ -184,6 +186,7 @@ public final class Metadata implements MetadataView {
     if (newEpoch.term() != epoch.term()) {
       witnessedCommit = LogPosition.ORIGIN;
     }
+    stateFromPeer |= epoch.isNone() && newEpoch.hasAnonymousOrigin();
     epoch = newEpoch;
     votedEpochIds.subList(0, votedEpochIds.indexOf(newEpoch.getDerivedId()) + 1).clear();
     changed = true;
@@ -227,6 +230,19 @@ public final class Metadata implements MetadataView {
   public void setOwnTail(boolean ownTail) {
     changed |= this.ownTail != ownTail;
     this.ownTail = ownTail;
+  }
+
+  /**
+   * Returns whether this disk has entered an epoch of anonymous origin without data, or installed a
+   * snapshot in it, and has not confirmed its state since.
+   */
+  public boolean isStateFromPeer() {
+    return stateFromPeer;
+  }
+
+  public void setStateFromPeer(boolean stateFromPeer) {
+    changed |= this.stateFromPeer != stateFromPeer;
+    this.stateFromPeer = stateFromPeer;
   }
 
   @Override
@@ -481,6 +497,10 @@ public final class Metadata implements MetadataView {
     for (EntryDigest entry : snapshotDigests) {
       output.putLong(entry.position().term()).putLong(entry.position().index());
       output.putLong(entry.digest());
+    }
+    // This byte is optional, and 0.1.0 ignores it.
+    if (stateFromPeer) {
+      output.put((byte) 1);
     }
     return Arrays.copyOf(output.array(), output.position());
   }
