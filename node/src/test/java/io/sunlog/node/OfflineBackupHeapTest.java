@@ -81,6 +81,12 @@ final class OfflineBackupHeapTest {
   }
 
   private static final class LargeResultMachine implements StateMachine, StateMachineFactory {
+    /** Only a named state machine may take over the directory of another class. */
+    @Override
+    public String getStateMachineName() {
+      return "large-results";
+    }
+
     @Override
     public StateMachine createEmpty() {
       return this;
