@@ -151,6 +151,30 @@ class SeatStreamTest {
     assertThat(watcher.end.get().getReason()).isEqualTo("event_not_found");
   }
 
+  /** WRONG-330. */
+  @Test
+  void streamEndsAtADeletionAlthoughTheEventIsCreatedAgain() throws Exception {
+    startCluster(1, 4);
+    var writer = connectClient(Transport.STREAM, configurations).getAsyncInventory();
+    for (int seatCount = 4; seatCount < 8; seatCount++) {
+      Watcher watcher = startWatcher(Transport.STREAM, configurations);
+      watcher.waitForStates("f".repeat(seatCount));
+
+      var deletion = writer.forceDeleteEvent("gala");
+      var section = Section.newBuilder().setName("box").setSeats(seatCount + 1);
+      var creation = CreateEventRequest.newBuilder().setEventId("gala").addSections(section);
+      // The two writes can enter the log in either order.
+      if (writer.createEvent(creation.build()).join().getIndex() < deletion.join().getIndex()) {
+        inventory.createEvent(creation.build()).getValueOrThrow();
+      }
+
+      assertThat(watcher.end)
+          .succeedsWithin(Duration.ofSeconds(30))
+          .returns("event_not_found", Response::getReason);
+      assertThat(watcher.seats.getStates()).hasSize(seatCount);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"STREAM", "HTTP"})
   void watchersThatJoinALargeEventDuringASaleSurviveTheirReplica(Transport transport)

@@ -87,6 +87,9 @@ final class SeatSubscriber implements FeedTail.Subscriber {
             index, eventId, Objects.requireNonNull(command), entry.result());
     if (added == null) {
       finishBatch(index - 1);
+      if (command instanceof Command.DeleteEvent) {
+        listener.recordDeletion(index);
+      }
       skipTo(index);
     } else if (!ended) {
       changes.addAll(added);

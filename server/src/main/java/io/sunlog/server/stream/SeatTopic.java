@@ -36,6 +36,7 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
   private ResumeToken position = new ResumeToken(-1, "");
   private long historyIndex;
   private long historyBytes;
+  private long absentIndex;
   private int budgetedSeatCount;
   private boolean reading;
   private boolean released;
@@ -47,12 +48,14 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
 
   /**
    * @param batches all changes after {@code historyIndex}, up to {@code position}
+   * @param absentIndex the last index at which the event is known not to have existed, or 0
    * @param snapshot the states at {@code historyIndex} or later
    * @param heartbeat an update without changes
    */
   record View(
       ResumeToken position,
       long historyIndex,
+      long absentIndex,
       List<Batch> batches,
       StreamMessage snapshot,
       StreamMessage heartbeat,
@@ -96,6 +99,8 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
     if (!tryReserveSeats(Math.max(newStates.length, StreamSource.MIN_BUDGETED_SEATS))) {
       return;
     }
+    // The indexes can fall when a restore has replaced a gateway's upstream log.
+    absentIndex = newStates.length == 0 ? token.index() : Math.min(absentIndex, token.index());
     states = newStates;
     position = token;
     pendingChanges.clear();
@@ -109,6 +114,11 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
       pendingChanges.addAll(changes);
       position = position.withIndex(index);
     }
+  }
+
+  @Override
+  public synchronized void recordDeletion(long index) {
+    absentIndex = index;
   }
 
   @Override
@@ -153,6 +163,7 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
         new View(
             position,
             historyIndex,
+            absentIndex,
             List.copyOf(history),
             snapshot,
             createMessage(position, SeatUpdate.newBuilder()),

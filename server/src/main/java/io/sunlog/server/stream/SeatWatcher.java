@@ -43,12 +43,12 @@ final class SeatWatcher extends Follower {
       return 0;
     }
     if (view.snapshot().getResponse().getSeatUpdate().getStatesBytes().isEmpty()) {
-      endStream(
-          Response.newBuilder()
-              .setOutcome(Outcome.OUTCOME_REJECTED)
-              .setReason(Responses.formatName(Rejection.EVENT_NOT_FOUND))
-              .setIndex(view.position().index())
-              .build());
+      endAsAbsent(view.position().index());
+      return 0;
+    }
+    if (resumeToken == null && index < view.absentIndex()) {
+      // The client's event is deleted, even if the view has a new one with its id.
+      endAsAbsent(view.absentIndex());
       return 0;
     }
     List<StreamMessage> messages =
@@ -74,6 +74,15 @@ final class SeatWatcher extends Follower {
     long progressNanos = view.confirmation().timeNanos() - confirmedNanos;
     return progressNanos > 0
         && Math.max(progressNanos, System.nanoTime() - sentNanos) >= HEARTBEAT_INTERVAL_NANOS;
+  }
+
+  private void endAsAbsent(long absentIndex) {
+    endStream(
+        Response.newBuilder()
+            .setOutcome(Outcome.OUTCOME_REJECTED)
+            .setReason(Responses.formatName(Rejection.EVENT_NOT_FOUND))
+            .setIndex(absentIndex)
+            .build());
   }
 
   /** The view is past a barrier, so a later index is from another history. */

@@ -81,6 +81,9 @@ public interface StreamSource {
      * every watcher a snapshot.
      */
     void applyChanges(List<SeatChange> changes, long index);
+
+    /** Notes the event's deletion at {@code index}, before the states that follow it. */
+    void recordDeletion(long index);
   }
 
   interface LogListener extends Listener {
