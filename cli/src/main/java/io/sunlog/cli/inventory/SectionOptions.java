@@ -36,8 +36,8 @@ final class SectionOptions {
       names = "--total-seats",
       paramLabel = "N",
       description =
-          "The number of seats that the manifest must have. A manifest needs it if a line could be"
-              + " a sum or a repeated header.")
+          "The number of seats that the manifest must have. A manifest needs it if a line has two"
+              + " readings, such as seats or their sum.")
   private @Nullable Long totalSeats;
 
   @Option(
