@@ -32,10 +32,25 @@ Four flooding connections ran for 7 s beside four buyers that each order 20 time
 | An unknown method on a new connection every 20 ms, no token | | 94%, 97% | |
 | PING frames, or health watches, no token | | | 99%, 99% |
 | Resets, limited token | | | 99%, 100% |
-| JSON bodies of 1 MB, limited token | 7%, 9% | 84%, 97% | 98%, 99% |
+| JSON bodies of 1 MB, limited token | 7%, 9% | 84%, 97% | 96%, 100% |
 | gzip messages of 4 MB, limited token | 9%, 10% | 89%, 94% | 99%, 99% |
-| Seat maps over HTTP, limited token | 59%, 19% | 73%, 54% | 99%, 87% |
-| Seat maps over gRPC, limited token | 51%, 37% | 97%, 49% | 84%, 79% |
+| Compressed batches, limited token | 44%, 31% | 64%, 94% | 99%, 100% |
+| Seat maps over HTTP, limited token | 59%, 19% | 73%, 54% | 88%, 94% |
+| Seat maps over gRPC, limited token | 51%, 37% | 97%, 49% | 98%, 87% |
+
+The rows of PING frames, resets and gzip messages are from just before the last change for batches. That run had 60% and 52% for batches, since tasks were deferred only after a whole read, and 84% and 79% for maps over gRPC.
+The tester's own flood left 1,125 sales, beside 1,127 at another replica.
+
+## Cost
+A budgeted connection reads the thread's CPU clock about eight times for each single request, at up to 0.5 µs each. Other connections pay two volatile reads for each of those pairs.
+These are a replica's microseconds of CPU time for each sequential HTTPS read, in three alternating runs. The machine was too busy to show a difference that small.
+
+| Read | Token | 0.1.0 | Final |
+|---|---|---|---|
+| One seat | No limit | 70, 97, 106 | 82, 121, 104 |
+| One seat | Limited | 89, 140, 116 | 160, 137, 101 |
+| 100,000 seats | No limit | 716, 616, 614 | 531, 516, 514 |
+| 100,000 seats | Limited | 506, 468, 408 | 480, 461, 412 |
 
 ## Limits
 - A token's burst of one second's requests is admitted before any of their costs is known. With maps of 24,000 rows that is one to two seconds of work, once, and it is most of the loss in the last two rows.

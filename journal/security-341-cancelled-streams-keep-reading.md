@@ -19,5 +19,8 @@ The first version failed a stream if the count's read failed. That query needs i
 ## Cost
 The first watcher of an event of 20,481 to 99,999 seats waits for one more read. With the budget full, a stream can be refused while a cancelled one's read is still under way.
 
+Streams for 4,096 small events at once had their snapshots from a replica in 0.9 to 1.7 s, against 0.7 to 1.6 s in 0.1.0.
+Through a gateway, on four busy cores, they took 3 to 8 s in both versions, which is at the 5 s limit of a load. A new gateway's first such burst mostly ended with `timeout` in 4 of 5 runs, and in 1 of 2 with 0.1.0. Every repetition was served whole, except one with 0.1.0. The cause was not traced.
+
 ## Tests
 `SeatLoadTest.readsOfCancelledStreamsStayWithinTheSeatBudget` and `eventBeyondTheSeatBudgetIsRefusedBeforeItIsRead`. With the tester's script, a replica of 256 MiB ran through 179,500 streams in 40 s.
