@@ -126,7 +126,10 @@ public final class EpochGuard {
     }
     boolean isLeftOut = heartbeat.serving() && !voter && !local.terms().hasRecentLeaderMessage();
     // Such a peer may have voted for this epoch, and then enters it with the next heartbeat.
-    boolean mayFollow = epoch.isAnonymous() && epoch.term() == metadata.getEpoch().term();
+    long ownTerm = metadata.getEpoch().term();
+    boolean mayFollow =
+        (epoch.isAnonymous() && epoch.term() == ownTerm)
+            || (epoch.term() < ownTerm && heartbeat.term() == ownTerm && !hasData());
     if (isLeftOut && !mayFollow) {
       throw new IllegalStateException(
           "this replica is fenced: "
