@@ -13,9 +13,10 @@ import io.sunlog.core.state.peer.PeerView;
 /**
  * Keeps a leader that has stepped down before its first commit from campaigning while a restarted
  * voter fetches its long tail. On a slow uplink, each new leadership would interrupt that one
- * transfer with a copy for every follower, and then fail in the same way. Until a leader commits,
- * it also lets the others campaign first if they are a quorum, since its own entries make it the
- * best candidate.
+ * transfer with a copy for every follower, and then fail in the same way.
+ *
+ * <p>Any leader that has resigned lets the others campaign first until a successor commits, if they
+ * are a quorum. Its uncommitted entries would otherwise make it the best candidate.
  */
 final class HolderBackoff {
   private static final long MIN_TAIL_BYTES = 256 << 10;
@@ -26,8 +27,7 @@ final class HolderBackoff {
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicaContext.Stopwatch sinceProgress;
-  private final ReplicaContext.Stopwatch sinceLeader;
-  private long lastLedTerm;
+  private long resignationTerm = -1;
   private boolean ledWithoutCommit;
   private int blockedVoter = Membership.NO_REPLICA;
   private LogPosition voterPosition = LogPosition.ORIGIN;
@@ -36,15 +36,17 @@ final class HolderBackoff {
     this.context = context;
     this.local = local;
     sinceProgress = context.createStopwatch();
-    sinceLeader = context.createStopwatch();
+  }
+
+  void recordResignation() {
+    resignationTerm = local.terms().getTerm();
   }
 
   boolean isActive() {
     PeerView peers = local.peers();
     return isAwaitingVoter()
-        || (lastLedTerm > local.metadata().getWitnessedCommit().term()
-            && local.terms().getLeader() == Membership.NO_REPLICA
-            && !sinceLeader.hasElapsed(PROGRESS_TIMEOUT_NANOS)
+        || (resignationTerm >= local.metadata().getWitnessedCommit().term()
+            && !local.terms().isLeaderSilentFor(PROGRESS_TIMEOUT_NANOS)
             && peers.hasConnectedPeer(peers::reachesQuorumWithoutThisReplica));
   }
 
@@ -57,8 +59,6 @@ final class HolderBackoff {
     int leader = local.terms().getLeader();
     if (leader != Membership.NO_REPLICA) {
       LogView log = local.log();
-      sinceLeader.restart();
-      lastLedTerm = leader == context.getSelf() ? local.terms().getTerm() : lastLedTerm;
       ledWithoutCommit =
           leader == context.getSelf()
               && log.getTerm(log.getCommitIndex()) < local.terms().getTerm();

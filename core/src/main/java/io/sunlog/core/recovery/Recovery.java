@@ -146,7 +146,12 @@ public final class Recovery implements LogListener {
     withholdingTimeout.recordHeartbeat(peer);
   }
 
-  /** Returns whether this replica leaves the election to a voter that fetches its log. */
+  /** Records that this leader steps down because of a fault of its own. */
+  public void recordResignation() {
+    holderBackoff.recordResignation();
+  }
+
+  /** Returns whether this replica leaves the election to others, which may fetch its log. */
   public boolean isAwaitingTailFetch() {
     return holderBackoff.isActive();
   }

@@ -2,7 +2,9 @@ package io.sunlog.simulator.scenario;
 
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.LEADER_STEPPED_DOWN;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static io.sunlog.simulator.scenario.Messages.isFrom;
 import static io.sunlog.simulator.scenario.Messages.isTo;
@@ -16,6 +18,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.VersionReport;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork;
@@ -82,6 +85,29 @@ class BlackHoleTest extends CrashedHoldersScenario {
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     assertThat(getReporters(ELECTION_WON).getFirst()).isIn(TOKYO_1, TOKYO_2);
     healAndCheckHistory();
+  }
+
+  /** Their empty appends arrive, so a fast ballot follows each leadership. */
+  @Test
+  void leaderThatHasResignedDoesNotFollowItsFailedSuccessor() {
+    confineEntriesToTokyo();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(getReporters(LEADER_STEPPED_DOWN)).containsExactly(TOKYO_1, TOKYO_2);
+    healAndCheckHistory();
+  }
+
+  /** seoul-1 fetches the successor's entries, so that one commits before it fails too. */
+  @Test
+  @ExpectedToFail(value = "HANG-446", withExceptions = AssertionError.class)
+  void writesResumeBesideTwoLeadersThatCannotReplicateAndARestartedVoter() {
+    confineEntriesToTokyo();
+
+    getReplica(SEOUL).restartProcess();
+    startRecordLoad(LONDON_1, ofMillis(500), 1);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(loadCalls).anyMatch(Call::isOk);
   }
 
   /** To the running replicas, this equals the first test. */
@@ -243,6 +269,13 @@ class BlackHoleTest extends CrashedHoldersScenario {
 
     assertWritesResume(getReplicasExcept(TOKYO_1, VIRGINIA_1));
     healAndCheckHistory();
+  }
+
+  private void confineEntriesToTokyo() {
+    startCluster();
+    network.dropMessages(
+        isFrom(TOKYO_1, TOKYO_2).and(isTo(TOKYO_1, TOKYO_2).negate()).and(carriesEntry(_ -> true)));
+    submitOrder(TOKYO_1, SEAT);
   }
 
   /** Also kills seoul-1. */

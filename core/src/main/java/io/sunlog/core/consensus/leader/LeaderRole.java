@@ -363,6 +363,7 @@ public final class LeaderRole {
       tuner.recordForcedMove(target, impairment.label());
       handOff(active.getReplicator(), target, impairment.reason());
     } else if (impairment.resigns()) {
+      recovery.recordResignation();
       resignLeadership(active, impairment.reason());
     }
     return !isLeading();
