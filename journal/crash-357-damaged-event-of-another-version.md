@@ -16,7 +16,7 @@ Once a write waits for the event, the peers have only later versions, and the on
    The queued work continues on the new state, without the entries that the snapshot covers, and the feed fetches their records from peers.
 
 The request is a fetch of the log from index 0, which every release answers with an offer, so no message changed. A peer whose snapshot is too early saves another.
-That is needed if the waiting write is rejected: it changes nothing, so nothing else would cause a snapshot. `RejectSnapshot`, the deliberate stop, is gone.
+That is needed if the waiting command only reads the event, as a resent hold or an order in its group does. The first test used a rejected order, and its planted bug survived, because that counts as a change. `RejectSnapshot`, the deliberate stop, is gone.
 
 | Option | Why not |
 |---|---|
@@ -29,4 +29,4 @@ The cost of case 2 is a whole transfer for one bit, as before. The replica serve
 
 ## Tests
 `PagedStateTest`: `damagedEventThatHasChangedIsRepairedWithoutANewEntry`, `peersSnapshotReplacesTheStateIfThePeersHaveOnlyALaterVersion`,
-`queuedEntriesAfterTheReplacingSnapshotAreApplied` and `peerSavesASnapshotForAReplicaThatARejectedWriteBlocks`. The second replaces the tests that asserted the stop.
+`queuedEntriesAfterTheReplacingSnapshotAreApplied` and `peerSavesASnapshotForAReplicaThatADuplicateBlocks`. The second replaces the tests that asserted the stop.

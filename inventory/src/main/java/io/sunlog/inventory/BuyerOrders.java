@@ -65,7 +65,7 @@ record BuyerOrders(EventStore store, ListBuyerOrders query) {
   private NavigableSet<String> listCandidates(List<String> indexed) {
     NavigableSet<String> candidates = new TreeSet<>(indexed);
     candidates.addAll(
-        store.getBackfill().listRemainingEvents(query.afterEventId(), Limits.MAX_PAGE_EVENTS + 1));
+        store.getBackfill().listUnindexedEvents(query.afterEventId(), Limits.MAX_PAGE_EVENTS + 1));
     if (query.afterOrderId() == 0) {
       candidates.remove(query.afterEventId());
     } else {

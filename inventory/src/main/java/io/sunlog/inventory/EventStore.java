@@ -355,12 +355,28 @@ final class EventStore {
     changedSlots.put(slot.eventId, slot);
   }
 
+  /** The next snapshot omits the run. */
+  synchronized void removeRun(String runId) {
+    EventSlot slot = slots.computeIfAbsent(runId, EventSlot::new);
+    slot.image = null;
+    slot.storedImage = null;
+    if (paging) {
+      changedSlots.put(runId, slot);
+      evictedChanges.countSlot(slot);
+    } else {
+      removeSlot(slot);
+    }
+  }
+
   /** Reads bytes of a run, from memory or from disk. */
   ByteBuffer readRun(String runId, int offset, int length) throws IOException {
     while (true) {
       Source source;
       synchronized (this) {
-        source = Objects.requireNonNull(findSource(runId), runId);
+        source = findSource(runId);
+      }
+      if (source == null) {
+        throw new IOException("run " + runId + " has been removed");
       }
       Snapshot content =
           source.location() == null

@@ -108,6 +108,9 @@ public final class Inventory implements StateMachine {
               case Command.DeleteGroup delete -> totals.getGroups().deleteGroup(delete.groupId());
               case Command.IndexOrders step -> events.getBackfill().indexOrders(step.eventId());
             });
+    if (enabledVersion >= 4) {
+      events.getBackfill().startRebuildIfDue();
+    }
     events.evictEvents();
     return result;
   }
@@ -532,6 +535,9 @@ public final class Inventory implements StateMachine {
     }
     event.cancelExpiries();
     events.removeEvent(event);
+    if (enabledVersion >= 4) {
+      events.getBackfill().skipDeletedEvents();
+    }
     return new Done();
   }
 

@@ -29,7 +29,7 @@ final class InventoryReader {
   private final List<EventEntry> unpagedEntries = new ArrayList<>();
   private String lastEventId = "";
   private long eventBytes;
-  private int runCount;
+  private final List<String> runIds = new ArrayList<>();
   private int version;
   private long appliedIndex;
 
@@ -58,13 +58,23 @@ final class InventoryReader {
     InventoryReader reader = new InventoryReader();
     try {
       parser.parseSnapshot(reader);
-      int runCount = reader.store.getOrderIndex().getRunCount();
-      Limits.checkRange("the number of runs", reader.runCount, runCount, runCount);
+      reader.verifyRunIds();
     } catch (IllegalArgumentException | IndexOutOfBoundsException malformed) {
       throw new IOException(
           "the inventory snapshot is malformed: " + malformed.getMessage(), malformed);
     }
     return new Inventory(reader.store, reader.appliedIndex);
+  }
+
+  private void verifyRunIds() {
+    OrderIndex index = store.getOrderIndex();
+    int expectedCount = index.getRunCount() - index.getFirstRun();
+    Limits.checkRange("the number of runs", runIds.size(), expectedCount, expectedCount);
+    for (int slot = 0; slot < expectedCount; slot++) {
+      if (!runIds.get(slot).equals(OrderIndexRun.formatId(index.getFirstRun() + slot))) {
+        throw new IllegalArgumentException("run " + runIds.get(slot) + " follows a gap");
+      }
+    }
   }
 
   private void openCatalog(StoredBytes content, long maxIndexBytes) throws IOException {
@@ -226,9 +236,8 @@ final class InventoryReader {
       throw new IllegalArgumentException("event " + entry.getEventId() + " follows " + lastEventId);
     }
     lastEventId = entry.getEventId();
-    if (OrderIndexRun.isRunId(lastEventId)
-        && !lastEventId.equals(OrderIndexRun.formatId(runCount++))) {
-      throw new IllegalArgumentException("run " + lastEventId + " follows a gap");
+    if (OrderIndexRun.isRunId(lastEventId)) {
+      runIds.add(lastEventId);
     }
     eventBytes += entry.length();
     unpagedEntries.add(entry);

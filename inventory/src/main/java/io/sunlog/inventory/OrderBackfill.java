@@ -7,6 +7,9 @@ import java.util.Objects;
 /**
  * Adds the orders from before inventory version 3 to the {@link OrderIndex}, event by event. Log
  * entries drive it, so every replica's index has the same bytes.
+ *
+ * <p>When most entries are of orders that are gone, it adds all orders again, and then removes the
+ * earlier runs. See journal/other-385-order-index.md.
  */
 final class OrderBackfill {
   private static final int MAX_DUE_STEPS = 8;
@@ -25,6 +28,9 @@ final class OrderBackfill {
   private String partialEventId = "";
   private long partialOrderId;
 
+  /** While the orders are added again, the first run that stays; otherwise 0. */
+  private volatile int rebuiltRun;
+
   OrderBackfill(EventStore store) {
     this.store = store;
   }
@@ -41,8 +47,45 @@ final class OrderBackfill {
     return started;
   }
 
+  /** Starts to add all orders again, if the runs have over twice their entries and one more run. */
+  void startRebuildIfDue() {
+    OrderIndex index = store.getOrderIndex();
+    long excessEntryCount =
+        (index.getRunCount() - index.getFirstRun() - 1L) * OrderIndexRun.ENTRY_COUNT;
+    EventTotals totals = store.getTotals();
+    long maxOrderCount =
+        (totals.getModelledBytes() - totals.getDiskBytes()) / MemoryModel.DERIVED_ORDER_BYTES;
+    if (excessEntryCount > 2 * maxOrderCount && lastEventId.equals(COMPLETE)) {
+      rebuiltRun = index.getRunCount();
+      partialEventId = "";
+      finishEvent("");
+    }
+  }
+
+  /** Call it after a deletion, which may have removed the last event that was left to add. */
+  void skipDeletedEvents() {
+    if (started && !lastEventId.equals(COMPLETE)) {
+      finishEvent(lastEventId);
+    }
+  }
+
+  int getRebuiltRun() {
+    return rebuiltRun;
+  }
+
+  void restoreRebuiltRun(int run) {
+    OrderIndex index = store.getOrderIndex();
+    Limits.checkRange(
+        "the rebuilt run", run, run == 0 ? 0 : index.getFirstRun(), index.getRunCount());
+    rebuiltRun = run;
+  }
+
   /** Returns up to {@code count} events after {@code afterEventId} that the index may lack. */
-  List<String> listRemainingEvents(String afterEventId, int count) {
+  List<String> listUnindexedEvents(String afterEventId, int count) {
+    return rebuiltRun > 0 ? List.of() : listRemainingEvents(afterEventId, count);
+  }
+
+  private List<String> listRemainingEvents(String afterEventId, int count) {
     String last = lastEventId;
     return last.equals(COMPLETE)
         ? List.of()
@@ -101,5 +144,9 @@ final class OrderBackfill {
 
   private void finishEvent(String eventId) {
     lastEventId = store.listEvents(eventId, 1).isEmpty() ? COMPLETE : eventId;
+    if (rebuiltRun > 0 && lastEventId.equals(COMPLETE)) {
+      store.getOrderIndex().removeRunsBefore(rebuiltRun);
+      rebuiltRun = 0;
+    }
   }
 }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the events in which a buyer may have orders. Each new order appends an entry in memory, and
- * each {@link OrderIndexRun#ENTRY_COUNT} entries become a run on disk. No entry is removed, so a
- * reader must check the event. See journal/groups-and-buyer-orders.md.
+ * each {@link OrderIndexRun#ENTRY_COUNT} entries become a run on disk. An entry outlasts its order
+ * until the {@link OrderBackfill} has replaced its run, so a reader must check the event. See
+ * journal/groups-and-buyer-orders.md.
  *
  * <p>Only the thread that applies commands appends, and any thread may search.
  */
@@ -54,8 +55,11 @@ final class OrderIndex {
     static final Progress NONE = new Progress(0, List.of());
   }
 
-  /** The entries after the runs. Only the last chunk may have room. */
-  private record Tail(int runCount, List<OrderIndexChunk> chunks) {
+  /**
+   * The entries after the runs, of which those before {@code firstRun} have been removed. Only the
+   * last chunk may have room.
+   */
+  private record Tail(int firstRun, int runCount, List<OrderIndexChunk> chunks) {
     long getFirstEntry() {
       return (long) runCount * OrderIndexRun.ENTRY_COUNT;
     }
@@ -63,7 +67,7 @@ final class OrderIndex {
 
   private final EventStore store;
   private final SequencedMap<Search, Progress> searches = new LinkedHashMap<>();
-  private volatile Tail tail = new Tail(0, List.of());
+  private volatile Tail tail = new Tail(0, 0, List.of());
 
   OrderIndex(EventStore store) {
     this.store = store;
@@ -89,10 +93,22 @@ final class OrderIndex {
 
   /** As {@link #findEvents}, but it blocks to read the runs. */
   List<String> loadEvents(Search search) throws IOException {
+    while (true) {
+      Tail present = tail;
+      try {
+        return searchRuns(search, present);
+      } catch (IOException e) {
+        if (tail.firstRun() == present.firstRun()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<String> searchRuns(Search search, Tail present) throws IOException {
     Progress progress = getProgress(search);
-    Tail present = tail;
     NavigableSet<String> found = new TreeSet<>(progress.eventIds());
-    for (long run = progress.entryCount() / OrderIndexRun.ENTRY_COUNT;
+    for (long run = Math.max(present.firstRun(), progress.entryCount() / OrderIndexRun.ENTRY_COUNT);
         run < present.runCount();
         run++) {
       String runId = OrderIndexRun.formatId((int) run);
@@ -105,6 +121,20 @@ final class OrderIndex {
     return searchTail(search, present, new Progress(entryCount, List.copyOf(found)));
   }
 
+  int getFirstRun() {
+    return tail.firstRun();
+  }
+
+  /** Removes the runs before {@code run}, whose orders later entries have. */
+  void removeRunsBefore(int run) {
+    Tail previous = tail;
+    tail = new Tail(run, previous.runCount(), previous.chunks());
+    for (int removed = previous.firstRun(); removed < run; removed++) {
+      store.removeRun(OrderIndexRun.formatId(removed));
+    }
+  }
+
+  /** Includes the removed runs. */
   int getRunCount() {
     return tail.runCount();
   }
@@ -114,8 +144,9 @@ final class OrderIndex {
   }
 
   /** Precedes {@link #restoreChunk}. */
-  void restoreRunCount(int runCount) {
-    tail = new Tail(runCount, List.of());
+  void restoreRuns(int firstRun, int runCount) {
+    Limits.checkRange("the first run", firstRun, 0, runCount);
+    tail = new Tail(firstRun, runCount, List.of());
   }
 
   void restoreChunk(ByteReader body) {
@@ -143,7 +174,7 @@ final class OrderIndex {
       chunks.clear();
     }
     chunks.add(new OrderIndexChunk());
-    tail = new Tail(runCount, Collections.unmodifiableList(chunks));
+    tail = new Tail(tail.firstRun(), runCount, Collections.unmodifiableList(chunks));
     return chunks;
   }
 

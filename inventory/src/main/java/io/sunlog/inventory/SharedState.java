@@ -12,14 +12,17 @@ final class SharedState {
   private SharedState() {}
 
   static List<MeasuredPart> captureParts(EventStore store) {
-    byte[] indexState =
-        store
-            .getBackfill()
-            .writeTo(new ByteWriter().writeNumber(store.getOrderIndex().getRunCount()))
-            .toByteArray();
+    OrderIndex index = store.getOrderIndex();
+    OrderBackfill backfill = store.getBackfill();
+    ByteWriter writer = backfill.writeTo(new ByteWriter().writeNumber(index.getRunCount()));
+    // Both are 0 before inventory version 4, whose bytes do not change.
+    if (index.getFirstRun() > 0 || backfill.getRebuiltRun() > 0) {
+      writer.writeNumber(index.getFirstRun()).writeNumber(backfill.getRebuiltRun());
+    }
+    byte[] indexState = writer.toByteArray();
     List<MeasuredPart> parts = new ArrayList<>();
     parts.add(new MeasuredPart(output -> SnapshotPart.ORDER_INDEX.writePart(output, indexState)));
-    store.getOrderIndex().captureChunks(parts);
+    index.captureChunks(parts);
     parts.add(store.getTotals().getGroups().captureGroups());
     parts.add(new MeasuredPart(output -> SnapshotPart.END.writePart(output, new byte[0])));
     return parts;
@@ -34,8 +37,11 @@ final class SharedState {
       ByteReader body = new ByteReader().moveTo(bytes, 0);
       switch (kind) {
         case ORDER_INDEX -> {
-          store.getOrderIndex().restoreRunCount(body.readInt());
+          int runCount = body.readInt();
           store.getBackfill().restoreFrom(body);
+          boolean rebuilt = body.getPosition() < bytes.length;
+          store.getOrderIndex().restoreRuns(rebuilt ? body.readInt() : 0, runCount);
+          store.getBackfill().restoreRebuiltRun(rebuilt ? body.readInt() : 0);
         }
         case ORDER_INDEX_CHUNK -> store.getOrderIndex().restoreChunk(body);
         case GROUP -> store.getTotals().getGroups().restoreGroup(body);

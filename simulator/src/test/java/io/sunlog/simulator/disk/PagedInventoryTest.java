@@ -531,6 +531,61 @@ class PagedInventoryTest implements SnapshotReader {
     assertThat(writeSnapshot(restored.captureSnapshot())).isEqualTo(snapshot);
   }
 
+  /** OTHER-385: the index kept 8 bytes for each order for good. */
+  @Test
+  void orderIndexIsRebuiltWithoutTheOrdersOfDeletedEvents() throws IOException {
+    startReplica(disk);
+    fillEvents(0);
+    var oneSeat = new SeatSelection.BestAvailable(1, "", true);
+    applyCommand(new Command.CreateOrder("e3", "ana", oneSeat, ""));
+    applyCommand(new Command.CreateOrder("e7", "ana", oneSeat, ""));
+    applyCommand(
+        new Command.CreateEvent("large", List.of(new Section("a", 1_100_000, 0)), 0, true));
+    for (int first = 0; first < 1_050_000; first += 100) {
+      applyCommand(
+          new Command.Transaction(
+              IntStream.range(first, first + 100)
+                  .<Command.EventCommand>mapToObj(
+                      seat ->
+                          new Command.CreateOrder(
+                              "large", "b" + seat, new SeatSelection.Named(new int[] {seat}), ""))
+                  .toList()));
+    }
+    assertThat(inventory.getDueCommands(0, Set.of())).isEmpty();
+    applyCommand(new Command.DeleteEvent("large", true));
+    assertThat(saveSnapshot().sizeBytes()).isGreaterThan(8 << 20);
+    inventory.getDueCommands(0, Set.of()).forEach(this::applyCommand);
+    applyCommand(new Command.CreateOrder("e0", "ana", oneSeat, ""));
+    saveSnapshot();
+    restartReplica();
+    assertThat(listOrderedEvents("ana")).containsExactly("e0", "e3", "e7");
+
+    for (List<byte[]> steps = inventory.getDueCommands(0, Set.of());
+        !steps.isEmpty();
+        steps = inventory.getDueCommands(0, Set.of())) {
+      // The last event is deleted instead of added.
+      for (byte[] step : steps) {
+        if (CommandCodec.decodeCommand(step).equals(new Command.IndexOrders("e99"))) {
+          applyCommand(new Command.DeleteEvent("e99", true));
+        } else {
+          applyCommand(step);
+        }
+      }
+    }
+
+    assertThat(listOrderedEvents("ana")).containsExactly("e0", "e3", "e7");
+    assertThat(saveSnapshot().sizeBytes()).isLessThan(100_000);
+    restartReplica();
+    assertThat(listOrderedEvents("ana")).containsExactly("e0", "e3", "e7");
+    assertSameState();
+  }
+
+  private List<String> listOrderedEvents(String buyer) {
+    byte[] query = QueryCodec.encodeQuery(new Query.ListBuyerOrders(buyer, "", 0, 10));
+    var page = (Result.BuyerOrderPage) ResultCodec.decodeResult(inventory.executeQuery(query));
+    return page.orders().stream().map(Result.EventOrder::eventId).toList();
+  }
+
   @Test
   void writeOfAGroupNamesTheLoadsOfAllItsEvents() throws IOException {
     startReplica(disk);

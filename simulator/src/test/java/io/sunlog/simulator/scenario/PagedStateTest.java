@@ -6,7 +6,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.SeatState;
 import io.sunlog.core.model.disk.DiskRequest;
@@ -36,6 +35,8 @@ class PagedStateTest extends Scenario {
   private static final String OLD_EVENT_ID = "last-year";
   private static final int OLD_ORDER_COUNT = 40;
   private static final String REASON = "memory_budget_exceeded";
+
+  private Request hold = Request.getDefaultInstance();
 
   PagedStateTest() {
     builder.setLimits(SmallLimits.LIMITS);
@@ -166,6 +167,23 @@ class PagedStateTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** With three replicas down no other leader can be elected, so this one must install. */
+  @Test
+  void leaderWithoutASuccessorReplacesItsDamagedState() {
+    startWithOldEvent();
+    applyToReplicas(replica -> replica.killProcess(), LONDON_1, FRANKFURT_1, SEOUL);
+    corruptOldEvent(TOKYO_1);
+    network.dropMessages(fetches(StateUnit.class));
+    awaitOk(submitWrite(TOKYO_2, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
+    saveSnapshots(TOKYO_2);
+
+    network.releaseAllRules();
+
+    assertThat(cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED).replica()).isEqualTo(TOKYO_1);
+    assertWritesResume(TOKYO_1);
+    healAndCheckHistory();
+  }
+
   /** A start queues all committed entries, so the snapshot ends among them. */
   @Test
   void queuedEntriesAfterTheReplacingSnapshotAreApplied() {
@@ -196,12 +214,15 @@ class PagedStateTest extends Scenario {
     healAndCheckHistory();
   }
 
-  /** The write changes nothing, so the peers have no other reason for a later snapshot. */
+  /**
+   * A resent hold loads its event and changes nothing, so the peers have no other reason for a
+   * later snapshot.
+   */
   @Test
-  void peerSavesASnapshotForAReplicaThatARejectedWriteBlocks() {
+  void peerSavesASnapshotForAReplicaThatADuplicateBlocks() {
     int damaged = startWithDamageInAChangedEvent();
 
-    submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "bob", 1));
+    cluster.submitRequest(TOKYO_1, hold);
 
     assertThat(cluster.awaitEvent(ProtocolEvent.SNAPSHOT_INSTALLED).replica()).isEqualTo(damaged);
     healAndCheckHistory();
@@ -359,9 +380,10 @@ class PagedStateTest extends Scenario {
   private int startWithDamageInAChangedEvent() {
     startWithOldEvent();
     // The pages of the orders stay unchanged.
-    Request.Builder block = Request.newBuilder();
-    block.getBlockSeatsBuilder().setEventId(OLD_EVENT_ID).addSeats(99);
-    awaitOk(submitWrite(TOKYO_1, block.build()));
+    hold =
+        getCurrentSession()
+            .assignSequence(InventoryRequests.createHold(OLD_EVENT_ID, "ann", 99, 600));
+    awaitOk(cluster.submitRequest(TOKYO_1, hold));
     Set<Integer> saved = appendUntilSaved(REPLICA_COUNT - 1);
     int damaged = IntStream.range(0, REPLICA_COUNT).filter(peer -> !saved.contains(peer)).sum();
     assertThat(saved).hasSize(REPLICA_COUNT - 1);
@@ -377,9 +399,7 @@ class PagedStateTest extends Scenario {
     int earlierCount = getEvents(ProtocolEvent.SNAPSHOT_SAVED).size();
     Set<Integer> saved = new HashSet<>();
     while (saved.size() < replicaCount) {
-      Request.Builder append = Request.newBuilder();
-      append.getAppendRecordBuilder().setData(ByteString.copyFrom(new byte[200]));
-      awaitOk(submitWrite(TOKYO_1, append.build()));
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(200)));
       cluster.runFor(ofMillis(200));
       getReporters(ProtocolEvent.SNAPSHOT_SAVED).stream().skip(earlierCount).forEach(saved::add);
     }

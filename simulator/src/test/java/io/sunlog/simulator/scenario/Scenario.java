@@ -233,7 +233,7 @@ abstract class Scenario {
   }
 
   /** Takes a new client id after a recovery, which expires all earlier ones. */
-  private ClientSession getCurrentSession() {
+  ClientSession getCurrentSession() {
     if (sessionExpired) {
       sessionExpired = false;
       session = cluster.awaitSession(cluster.awaitReady());
