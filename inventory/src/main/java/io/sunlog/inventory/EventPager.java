@@ -105,6 +105,11 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
   }
 
   @Override
+  public long getUnitBytes(String unit) {
+    return store.findModelledBytes(getEventId(unit));
+  }
+
+  @Override
   public void loadUnit(String unit) throws IOException {
     loadUnit(unit, () -> {});
   }
@@ -127,7 +132,7 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   @Override
   public void prefetchUnit(String unit, Runnable progress) throws IOException {
-    long eventBytes = store.findModelledBytes(getEventId(unit));
+    long eventBytes = getUnitBytes(unit);
     if (store.getAccount().reservePrefetch(store.getResidentBytes(), eventBytes)) {
       try {
         loadUnit(unit, progress);

@@ -49,6 +49,11 @@ public interface Pager {
   /** As {@link #findCommandLoads}, for a query. */
   List<String> findQueryLoads(byte[] query);
 
+  /** Returns the heap that a load of {@code unit} adds, or 0 if that is unknown. */
+  default long getUnitBytes(String unit) {
+    return 0;
+  }
+
   /** Makes {@code unit} resident if it exists. If that throws, the unit counts as damaged. */
   void loadUnit(String unit) throws IOException;
 

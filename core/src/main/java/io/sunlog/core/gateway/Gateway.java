@@ -169,6 +169,7 @@ public final class Gateway {
 
   public void advanceTime() {
     router.advanceTime();
+    intake.coldWrites.publishPager(router.getLocalPager());
     GrantTable grants = local.log().getGrants();
     if (grants.getChangeCount() != publishedGrantChangeCount) {
       publishedGrantChangeCount = grants.getChangeCount();
@@ -411,6 +412,7 @@ public final class Gateway {
     }
     if (batch instanceof PendingCommandBatch commands) {
       proposer.removeBatch(commands);
+      intake.coldWrites.releaseUnits(commands.coldUnits);
     }
   }
 }

@@ -23,6 +23,7 @@ public final class GatewayIntake {
   final long bootId;
   final int replicaCount;
   final AdmissionGate gate;
+  final ColdWriteLimit coldWrites = new ColdWriteLimit();
   final LoadMeter loadMeter;
   final ScopeMeter scopeMeter;
   final StaleReadLimit staleReadLimit = new StaleReadLimit();

@@ -6,6 +6,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.QueryBatch;
 import io.sunlog.core.model.request.ResultSink;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes that take one route to the log. */
@@ -18,6 +19,9 @@ public final class PendingCommandBatch extends PendingBatch {
 
   /** The barrier that verifies {@link #maxIssueIndex}, or null. */
   @Nullable QueryBatch barrier;
+
+  /** The units that count in the {@link ColdWriteLimit} while this batch is pending. */
+  List<String> coldUnits = List.of();
 
   private final PendingResults results;
   private final int sizeBytes;

@@ -29,6 +29,7 @@ public final class RequestChannel {
   private final ResultDispatcher dispatcher;
   private final CommandCollector commands;
   private final QueryCollector queries;
+  private final ColdWriteLimit.Charge coldCharge;
 
   // These count the requests since the batches were last closed.
   private int openCount;
@@ -46,6 +47,7 @@ public final class RequestChannel {
     dispatcher = new ResultDispatcher(intake, host);
     commands = new CommandCollector(intake, dispatcher, scopeMachine);
     queries = new QueryCollector(intake, dispatcher);
+    coldCharge = intake.coldWrites.new Charge();
   }
 
   /**
@@ -99,9 +101,16 @@ public final class RequestChannel {
       recordRefusal(request instanceof Request.Write, refusal);
       return refusal;
     }
-    if (!tryCollectRequest(request, listener, requestId)) {
+    long scope = computeScope(request);
+    if (request instanceof Request.Write(Payload.ClientCommand command)
+        && !coldCharge.admitWrite(command.command(), scope)) {
+      recordCallerRefusal();
+      return OVERLOADED;
+    }
+    if (!tryCollectRequest(request, scope, listener, requestId)) {
       closeBatches();
-      checkInvariant(tryCollectRequest(request, listener, requestId), "an empty batch is full");
+      checkInvariant(
+          tryCollectRequest(request, scope, listener, requestId), "an empty batch is full");
     }
     openCount++;
     openBytes += sizeBytes;
@@ -149,16 +158,20 @@ public final class RequestChannel {
     }
   }
 
-  private boolean tryCollectRequest(Request request, OutcomeListener listener, long requestId) {
+  private long computeScope(Request request) {
     if (request instanceof Request.Write(Payload.ClientCommand command)) {
-      return commands.tryAddCommand(
-          command, scopeMachine.getCommandScope(command.command()), listener, requestId);
+      return scopeMachine.getCommandScope(command.command());
     }
-    long scope =
-        request instanceof Request.Read read
-            ? scopeMachine.getQueryScope(read.query())
-            : StateMachine.GLOBAL_SCOPE;
-    return queries.tryAddRead((Request.ReadRequest) request, scope, listener, requestId);
+    return request instanceof Request.Read read
+        ? scopeMachine.getQueryScope(read.query())
+        : StateMachine.GLOBAL_SCOPE;
+  }
+
+  private boolean tryCollectRequest(
+      Request request, long scope, OutcomeListener listener, long requestId) {
+    return request instanceof Request.Write(Payload.ClientCommand command)
+        ? commands.tryAddCommand(command, scope, listener, requestId)
+        : queries.tryAddRead((Request.ReadRequest) request, scope, listener, requestId);
   }
 
   private void closeBatches() {
@@ -169,6 +182,10 @@ public final class RequestChannel {
   }
 
   private void submitBatch(PendingBatch batch) {
+    if (batch instanceof PendingCommandBatch writes) {
+      // The first of the batches that close together carries their charge.
+      writes.coldUnits = coldCharge.takeUnits();
+    }
     if (batch.stale) {
       intake.staleReadLimit.addBatch(batch);
     } else {

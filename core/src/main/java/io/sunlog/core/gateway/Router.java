@@ -12,8 +12,10 @@ import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.tuning.Observation;
+import io.sunlog.statemachine.Pager;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a gateway executes requests itself, or proxies them to a peer that can. */
 public final class Router {
@@ -89,6 +91,11 @@ public final class Router {
         && !hasMissedCommits()
         && !local.slowReplicas().hasSlowLinkTo(leader)
         && hasLeaderContact();
+  }
+
+  /** Returns the pager of this replica's state, or null if that is not paged. */
+  @Nullable Pager getLocalPager() {
+    return applier.getLoads().getPager();
   }
 
   /** Returns whether this replica acts for peers, which may have chosen it as a last resort. */

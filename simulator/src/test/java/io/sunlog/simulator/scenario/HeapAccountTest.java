@@ -1,5 +1,6 @@
 package io.sunlog.simulator.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -134,18 +135,30 @@ class HeapAccountTest {
     return new Request.Read(QueryCodec.encodeQuery(query), null);
   }
 
-  /** Submits all {@code requests} at once, and requires an answer to each. */
+  /**
+   * Submits all {@code requests} at once, and resends the refused ones until each has an answer.
+   */
   private void runRequests(int gateway, List<Request> requests) {
     List<Call> calls = requests.stream().map(item -> cluster.submitRequest(gateway, item)).toList();
     runCheckedUntil("all answers", () -> calls.stream().allMatch(Call::isDone));
+    List<Request> refused = new ArrayList<>();
     for (int index = 0; index < calls.size(); index++) {
       Outcome outcome = calls.get(index).getOutcome();
+      if (outcome.equals(new Outcome.Unknown(Outcome.Reason.OVERLOADED))) {
+        refused.add(requests.get(index));
+        continue;
+      }
       assertThat(outcome).isInstanceOfAny(Outcome.Written.class, Outcome.Answered.class);
       if (requests.get(index) instanceof Request.Write write) {
         operations.recordResult(
             CommandCodec.decodeCommand(write.command().command()),
             ResultCodec.decodeResult(((Outcome.Written) outcome).result()));
       }
+    }
+    if (!refused.isEmpty()) {
+      assertThat(refused).hasSizeLessThan(requests.size());
+      cluster.runFor(ofMillis(10));
+      runRequests(gateway, refused);
     }
   }
 

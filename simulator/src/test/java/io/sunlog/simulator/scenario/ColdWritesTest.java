@@ -1,0 +1,77 @@
+package io.sunlog.simulator.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sunlog.api.v1.Request;
+import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.InventoryRequests;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Writes to events that do not fit in memory together delay a sale by less than 2 s. */
+class ColdWritesTest extends Scenario {
+  /** Each event has 3.3 MB, and a replica keeps 6 MiB. */
+  private static final int SEAT_COUNT = 10_000_000;
+
+  private static final int WRITE_COUNT = 60;
+
+  ColdWritesTest() {
+    builder.setHeapSizes(_ -> 32 << 20).setVolumeSizes(_ -> 1L << 40);
+  }
+
+  @Test
+  void writesToManyEventsOnDiskAreRefusedUntilEarlierOnesAreLoaded() {
+    startWithLargeEvents(WRITE_COUNT);
+    List<Request> orders = createOrders(number -> number);
+
+    List<Call> calls = submitAheadOfASale(orders);
+
+    assertThat(calls)
+        .extracting(call -> cluster.awaitCall(call).getResponse().getReason())
+        .containsOnly("", "overloaded");
+    getReplica(TOKYO_1).repairDiskSpeed();
+    orders.forEach(order -> awaitOk(cluster.submitRequest(TOKYO_1, order)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-373", withExceptions = AssertionError.class)
+  void writesThatAlternateBetweenTwoEventsDoNotDelayASale() {
+    startWithLargeEvents(2);
+
+    submitAheadOfASale(createOrders(number -> number % 2));
+  }
+
+  private void startWithLargeEvents(int eventCount) {
+    startCluster();
+    for (int number = 0; number < eventCount; number++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent("e" + number, SEAT_COUNT)));
+    }
+    // Each load then takes that long.
+    getReplica(TOKYO_1).slowDisk(ofMillis(45), ofMillis(45));
+  }
+
+  private List<Request> createOrders(IntUnaryOperator eventOfWrite) {
+    return IntStream.range(0, WRITE_COUNT)
+        .mapToObj(
+            number ->
+                session.assignSequence(
+                    InventoryRequests.createOrder(
+                        "e" + eventOfWrite.applyAsInt(number), "ann", number)))
+        .toList();
+  }
+
+  private List<Call> submitAheadOfASale(List<Request> orders) {
+    List<Call> calls = orders.stream().map(order -> cluster.submitRequest(TOKYO_1, order)).toList();
+    cluster.runFor(ofMillis(10));
+    Call sale = submitWrite(TOKYO_1, InventoryRequests.createOrder(EVENT_ID, "bob", SEAT));
+
+    assertThat(cluster.awaitCall(sale).getLatency()).isLessThan(ofSeconds(2));
+    assertThat(sale.isOk()).isTrue();
+    return calls;
+  }
+}
