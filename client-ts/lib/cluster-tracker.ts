@@ -1,7 +1,11 @@
+/** Only a restore or a recovery reaches this index, which shows one at a server of 0.1.0. */
+const MIN_RESTORED_INDEX = 2 ** 38;
+
 /** The fields of a status that identify its cluster. */
 export interface ClusterStatus {
   cluster_id?: string;
   restored?: boolean;
+  last_index?: number;
 }
 
 /**
@@ -15,6 +19,8 @@ export class ClusterTracker {
   /** The endpoints that have ever reported `clusterId`. */
   #members = new Set<string>();
   #clusterId: string | undefined;
+  /** The cluster that the first restore has replaced, to which an operator may return. */
+  #originalId: string | undefined;
 
   /** Without `configuredId`, the first status decides. */
   constructor(endpointCount: number, configuredId: string | undefined) {
@@ -30,14 +36,17 @@ export class ClusterTracker {
     return this.#clusterId;
   }
 
-  recordStatus(endpoint: string, { cluster_id: id, restored }: ClusterStatus): void {
+  recordStatus(endpoint: string, { cluster_id: id, restored, last_index = 0 }: ClusterStatus): void {
     if (!id) return;
     this.#reportedIds.set(endpoint, id);
     this.#clusterId ??= id;
     if (id === this.#clusterId) return void this.#members.add(endpoint);
     const reporters = [...this.#reportedIds.keys()].filter((each) => this.#reportedIds.get(each) === id);
     // A restore changes the id, and the first status may have come from another cluster.
-    if (!this.#isConfigured && this.#isMajority(reporters.length) && (restored || !this.#isMajority(this.#members.size))) {
+    const isConfirmed = this.#isMajority(this.#members.size);
+    const isRestored = restored || last_index >= MIN_RESTORED_INDEX;
+    if (!this.#isConfigured && this.#isMajority(reporters.length) && (!isConfirmed || isRestored || id === this.#originalId)) {
+      if (isConfirmed) this.#originalId ??= this.#clusterId;
       this.#clusterId = id;
       this.#members = new Set(reporters);
     }

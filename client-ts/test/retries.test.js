@@ -111,6 +111,19 @@ test('a client does not follow its only endpoint to an unrelated cluster', async
   assert.equal((await client.followSeats('gala').next()).value.cause.reason, 'wrong_cluster');
 });
 
+test('a client follows a restore at a server of 0.1.0, and returns to its original cluster', async (context) => {
+  const server = await startServer(context, () => OK);
+  const client = createClient(context, [server], { timeoutMs: 5_000 });
+  const originalId = server.status.cluster_id;
+  assert.equal((await client.listEvents()).outcome, 'ok');
+
+  Object.assign(server.status, { cluster_id: 'restored', last_index: 2 ** 51 });
+  assert.equal((await client.listEvents()).outcome, 'ok', 'after the restore');
+
+  Object.assign(server.status, { cluster_id: originalId, last_index: 9 });
+  assert.equal((await client.listEvents()).outcome, 'ok', 'after the return');
+});
+
 test('clusterId excludes another cluster from the first request on', async (context) => {
   const servers = await startServers(context);
   servers[0].status.cluster_id = servers[1].status.cluster_id = 'trial';

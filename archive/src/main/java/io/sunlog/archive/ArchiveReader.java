@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ public final class ArchiveReader {
    */
   public record Restored(long index, Instant entryTime, long replayedEntryCount, long startIndex) {}
 
-  /** A search by time passes this many damaged segments in a row. */
+  /** A search passes this many damaged segments in a row, and any number of missing ones. */
   private static final int MAX_PROBE_COUNT = 16;
 
   private final Archive archive;
@@ -189,18 +190,32 @@ public final class ArchiveReader {
     long high = header.number();
     while (low < high) {
       long middle = (low + high) >>> 1;
-      long probe = middle;
-      SegmentHeader probed = null;
-      for (; probed == null && probe < Math.min(high, middle + MAX_PROBE_COUNT); probe++) {
-        probed = archive.findHeader(probe);
-      }
+      SegmentHeader probed = findIntactHeader(middle, high);
       if (probed != null && isEarlier.test(probed)) {
-        low = probe;
+        low = probed.number() + 1;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  /** Returns the first intact header from segment {@code first} to before {@code end}, or null. */
+  private @Nullable SegmentHeader findIntactHeader(long first, long end) throws IOException {
+    long probeEnd = Math.min(end, first + MAX_PROBE_COUNT);
+    SegmentHeader intact = probeSegments(LongStream.range(first, probeEnd).boxed().toList());
+    // An emptied store lacks any number of segments. A listing can be long, so it comes last.
+    return intact != null || probeEnd == end
+        ? intact
+        : probeSegments(archive.listSegments(probeEnd - 1, end));
+  }
+
+  private @Nullable SegmentHeader probeSegments(List<Long> numbers) throws IOException {
+    SegmentHeader intact = null;
+    for (int i = 0; intact == null && i < Math.min(numbers.size(), MAX_PROBE_COUNT); i++) {
+      intact = archive.findHeader(numbers.get(i));
+    }
+    return intact;
   }
 
   ArchiveException createRangeError(String target) {

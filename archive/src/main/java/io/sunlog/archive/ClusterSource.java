@@ -73,7 +73,7 @@ public final class ClusterSource implements ArchiveSource {
                 Comparator.comparingLong(failures::getLastFailureRank)
                     .thenComparing(failures::hasRegionFailed)
                     .thenComparing(view -> view.status().getRole().equals("leader")))
-            .orElseThrow(() -> new IOException("no replica is reachable and ready"));
+            .orElseThrow(this::createNoReplicaFailure);
     if (replica.status().getVersions().getBackupFormat() < 4) {
       failures.recordFailure(replica);
       throw new IOException(replica.endpoint() + " runs a release that cannot send an archive");
@@ -99,6 +99,16 @@ public final class ClusterSource implements ArchiveSource {
         }
       }
     };
+  }
+
+  /** A retry does not help once another cluster has replaced the client's. */
+  private IOException createNoReplicaFailure() {
+    String otherId = client.findReplacingClusterId().orElse(null);
+    return otherId == null
+        ? new IOException("no replica is reachable and ready")
+        : new ArchiveException(
+            "most replicas are of cluster \"%s\" now; another cluster needs a new archive"
+                .formatted(otherId));
   }
 
   /** The recent failures of one kind of stream, for one thread. */

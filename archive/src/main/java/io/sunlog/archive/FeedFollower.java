@@ -100,12 +100,10 @@ final class FeedFollower {
 
   private void handleCheckpoint(Checkpoint checkpoint, long checkpointNanos, int generation)
       throws IOException {
-    // One fast clock must not extend the restorable times.
     long ownTimeMillis =
         clock.readWallMillis() - Duration.ofNanos(clock.readNanos() - checkpointNanos).toMillis();
     writer.markComplete(
-        Math.min(checkpoint.wallTimeMillis(), ownTimeMillis),
-        Math.min(checkpointNanos, clock.readNanos()));
+        checkpoint.wallTimeMillis(), ownTimeMillis, Math.min(checkpointNanos, clock.readNanos()));
     boolean hasRecords = writer.hasUnwrittenRecords();
     Duration interval = hasRecords ? SEGMENT_INTERVAL : IDLE_SEGMENT_INTERVAL;
     if (!writer.hasWritten()

@@ -200,11 +200,23 @@ final class SegmentWriter {
     lastRecord = record;
   }
 
-  /** Records that every write acknowledged before one instant, on two clocks, has been added. */
-  synchronized void markComplete(long wallTimeMillis, long timeNanos) throws IOException {
+  /**
+   * Records that every write acknowledged before one instant has been added. The arguments are that
+   * instant on the source's wall clock, the writer's, and the monotonic one.
+   */
+  synchronized void markComplete(long sourceMillis, long ownMillis, long timeNanos)
+      throws IOException {
     verifyStream();
-    completeMillis = wallTimeMillis;
-    completeUptimeMillis = convertToUptimeMillis(timeNanos);
+    long uptimeMillis = convertToUptimeMillis(timeNanos);
+    long expectedMillis = completeMillis + uptimeMillis - completeUptimeMillis;
+    // One fast clock must not extend the restorable times. One that steps back must not make the
+    // earlier entries seem to be ahead.
+    long minMillis = Math.min(sourceMillis, ownMillis);
+    completeMillis =
+        minMillis < expectedMillis - TimeSearch.TOLERANCE_MILLIS
+            ? Math.min(expectedMillis, Math.max(sourceMillis, ownMillis))
+            : minMillis;
+    completeUptimeMillis = uptimeMillis;
   }
 
   ArchiveException createDivergence(String evidence) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TimeSearch {
   /** Clocks that differ by less count as equal. */
-  private static final long TOLERANCE_MILLIS = 5000;
+  static final long TOLERANCE_MILLIS = 5000;
 
   private static final long NO_INDEX = -1;
 

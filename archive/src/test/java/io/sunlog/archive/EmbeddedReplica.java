@@ -76,7 +76,8 @@ final class EmbeddedReplica implements AutoCloseable {
     while (writer.getLastIndex() < index) {
       writer.addRecord(node.readFeed(writer.getLastIndex() + 1, 1, 1 << 20).records().getFirst());
     }
-    writer.markComplete(System.currentTimeMillis(), System.nanoTime());
+    long nowMillis = System.currentTimeMillis();
+    writer.markComplete(nowMillis, nowMillis, System.nanoTime());
     writer.writeSegment();
   }
 

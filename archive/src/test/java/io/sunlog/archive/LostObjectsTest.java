@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -40,6 +41,25 @@ final class LostObjectsTest {
         .singleElement()
         .matches(range -> range.firstIndex() == index);
     run.verifyRestore(run.archiveCommand(), directory);
+  }
+
+  /** OTHER-476: most segments are missing, so a binary search meets them first. */
+  @Test
+  void searchesPassTheSegmentsOfAnEmptiedStore() throws Exception {
+    for (int count = 0; count < 100; count++) {
+      run.archiveCommand();
+    }
+    run.store.objects.clear();
+    run.runWriter(Duration.ofSeconds(20));
+    long index = run.archiveCommand();
+    Instant time = Instant.ofEpochMilli(run.cluster.nowMillis);
+    long lastIndex = run.archiveCommand();
+
+    assertThat(run.openReader().findIndex(time)).isEqualTo(index);
+    List<Long> indexes = new ArrayList<>();
+    new ArchiveFeed(run.openReader())
+        .readRecords(index, record -> indexes.add(record.entry().getIndex()));
+    assertThat(indexes).containsExactly(index, lastIndex);
   }
 
   @Test

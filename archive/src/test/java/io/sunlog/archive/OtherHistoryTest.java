@@ -7,6 +7,7 @@ import io.sunlog.archive.store.ObjectStore;
 import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.node.NodeConfiguration;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,27 @@ final class OtherHistoryTest {
           .hasMessageContaining("another history");
     }
     assertThat(new Archive(store).readHead()).isEqualTo(head);
+  }
+
+  /** OTHER-475: the writer's client ignores such a cluster, so no stream reports its id. */
+  @Test
+  void runningWriterStopsIfAnUnrelatedClusterTakesItsEndpoints() throws Exception {
+    try (ServerCluster source = new ServerCluster("source", 3, directory);
+        ServerCluster other = source.createReplacement("other")) {
+      source.startCluster();
+      try (Archiver archiver = source.startArchiver(new MemoryStore())) {
+        Conditions.waitForIndex(archiver, 0);
+        for (int replica = 0; replica < 3; replica++) {
+          source.stopReplica(replica);
+        }
+        other.startCluster();
+
+        assertThat(archiver.getTerminationFuture())
+            .failsWithin(Duration.ofSeconds(30))
+            .withThrowableThat()
+            .withMessageContaining("are of cluster \"other\"");
+      }
+    }
   }
 
   @ParameterizedTest

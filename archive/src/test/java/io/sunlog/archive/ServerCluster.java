@@ -31,9 +31,15 @@ final class ServerCluster implements AutoCloseable {
   private SunlogClient client;
 
   ServerCluster(String clusterId, int replicaCount, Path parent) throws IOException {
+    this(clusterId, LoopbackAddresses.findUnusedAddresses(3 * replicaCount), parent);
+  }
+
+  private ServerCluster(String clusterId, List<InetSocketAddress> addresses, Path parent)
+      throws IOException {
+    int replicaCount = addresses.size() / 3;
     this.clusterId = clusterId;
     this.parent = parent;
-    addresses = LoopbackAddresses.findUnusedAddresses(3 * replicaCount);
+    this.addresses = addresses;
     configurations = new NodeConfiguration[replicaCount];
     servers = new SunlogServer[replicaCount];
     for (int replica = 0; replica < replicaCount; replica++) {
@@ -54,6 +60,11 @@ final class ServerCluster implements AutoCloseable {
       cluster.configurations[replica] = builder.buildConfiguration();
     }
     return cluster;
+  }
+
+  /** Returns an unrelated, stopped cluster with the same addresses. */
+  ServerCluster createReplacement(String otherId) throws IOException {
+    return new ServerCluster(otherId, addresses, parent);
   }
 
   NodeConfiguration getConfiguration(int replica) {

@@ -47,6 +47,23 @@ final class TimeSearchTest {
     verifyIndexes(indexes);
   }
 
+  /** WRONG-479: the checkpoints stepped back too, so the last right entry seemed to be ahead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timesAreExactIfAClockOfTheCheckpointsStepsBackWithTheLeaders(boolean isWriterSlow)
+      throws Exception {
+    Map<Instant, Long> indexes = appendCommands(5, true);
+    cluster.leaderErrorMillis = -3_600_000;
+    cluster.sourceErrorMillis = isWriterSlow ? 0 : cluster.leaderErrorMillis;
+    run.writerErrorMillis = isWriterSlow ? cluster.leaderErrorMillis : 0;
+    indexes.putAll(appendCommands(5, true));
+    setErrors(0, true);
+    indexes.putAll(appendCommands(5, true));
+    appendCommands(1, true);
+
+    verifyIndexes(indexes);
+  }
+
   @Test
   void timeThatAFastClockShowedEarlierIsThatOfTheRightClock() throws Exception {
     setErrors(100_000, false);

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class ClusterTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterTracker.class);
 
+  /** Only a restore or a recovery reaches this index, which shows one at a server of 0.1.0. */
+  private static final long MIN_RESTORED_INDEX = 1L << 38;
+
   private final int endpointCount;
   private final boolean configured;
   private final Map<Endpoint, String> reportedIds = new HashMap<>();
@@ -26,7 +29,12 @@ final class ClusterTracker {
   private final Set<Endpoint> members = new HashSet<>();
 
   private String clusterId = "";
+
+  /** The cluster that the first restore has replaced, to which an operator may return. */
+  private @Nullable String originalId;
+
   private volatile String headerValue = "";
+  private volatile @Nullable String replacingId;
 
   /** Without {@code configuredId}, the first status decides. */
   ClusterTracker(int endpointCount, @Nullable String configuredId) {
@@ -42,6 +50,11 @@ final class ClusterTracker {
     return headerValue;
   }
 
+  /** Returns the id of an ignored cluster at most endpoints, or null. Any thread may call it. */
+  @Nullable String findReplacingId() {
+    return replacingId;
+  }
+
   /** Returns whether {@code status} makes the open connections to all endpoints unusable. */
   boolean recordStatus(Endpoint endpoint, ReplicaStatus status) {
     String id = status.getClusterId();
@@ -50,6 +63,9 @@ final class ClusterTracker {
     }
     boolean wasAmbiguous = isAmbiguous();
     reportedIds.put(endpoint, id);
+    if (replacingId != null && !hasMajority(replacingId)) {
+      replacingId = null;
+    }
     if (clusterId.isEmpty()) {
       adoptId(id);
     }
@@ -57,13 +73,16 @@ final class ClusterTracker {
       members.add(endpoint);
       return false;
     }
-    // A restore changes the id, and the first status may have come from another cluster.
-    if (!configured
-        && isMajority(Collections.frequency(reportedIds.values(), id))
-        && (status.getRestored() || !isMajority(members.size()))) {
-      LOGGER.warn("Leaving the cluster '{}' for '{}', which most endpoints serve", clusterId, id);
-      adoptId(id);
-      return true;
+    if (hasMajority(id)) {
+      // A restore changes the id, and the first status may have come from another cluster.
+      boolean isConfirmed = isMajority(members.size());
+      if (!configured && (!isConfirmed || isRestored(status) || id.equals(originalId))) {
+        LOGGER.warn("Leaving the cluster '{}' for '{}', which most endpoints serve", clusterId, id);
+        originalId = originalId == null && isConfirmed ? clusterId : originalId;
+        adoptId(id);
+        return true;
+      }
+      replacingId = id;
     }
     return isAmbiguous() && !wasAmbiguous;
   }
@@ -89,12 +108,21 @@ final class ClusterTracker {
     return !configured && !members.isEmpty() && reportedIds.size() >= 2 * members.size();
   }
 
+  private static boolean isRestored(ReplicaStatus status) {
+    return status.getRestored() || status.getLastIndex() >= MIN_RESTORED_INDEX;
+  }
+
+  private boolean hasMajority(String id) {
+    return isMajority(Collections.frequency(reportedIds.values(), id));
+  }
+
   private boolean isMajority(int count) {
     return 2 * count > endpointCount;
   }
 
   private void adoptId(String id) {
     clusterId = id;
+    replacingId = null;
     headerValue = ClusterHeader.encodeValue(id);
     members.clear();
     reportedIds.keySet().stream()

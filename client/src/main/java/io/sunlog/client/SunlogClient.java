@@ -18,6 +18,7 @@ import io.sunlog.client.transport.HttpSeatConnection;
 import io.sunlog.client.transport.SeatConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -221,6 +222,11 @@ public final class SunlogClient implements AutoCloseable {
   /** Returns the replicas that answer probes: the ready ones first, then by round trip. */
   public List<ReplicaView> getReachableReplicas() {
     return dispatcher.getRouter().getViews();
+  }
+
+  /** Returns the id of a cluster that most endpoints last served, if this client ignores it. */
+  public Optional<String> findReplacingClusterId() {
+    return Optional.ofNullable(dispatcher.getClusterTracker().findReplacingId());
   }
 
   /** Returns the number of submitted requests that have no result yet. */

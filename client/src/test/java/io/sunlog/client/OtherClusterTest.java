@@ -38,6 +38,43 @@ class OtherClusterTest {
     assertThat(client.leader.attemptCount).isZero();
   }
 
+  /** HANG-478. */
+  @Test
+  void clientReturnsToItsOriginalClusterAfterARestore() {
+    replaceCluster(/* restored= */ true, client.leader, client.neighbor, client.far);
+    for (SimulatedReplica replica : List.of(client.leader, client.neighbor, client.far)) {
+      replica.clusterId = "sales";
+      replica.restored = false;
+    }
+    client.runLoad(3000, 0);
+
+    assertThat(countAnswers()).isEqualTo(100);
+  }
+
+  /** HANG-478: a server of 0.1.0 has no field {@code restored}. */
+  @Test
+  void indexOfARestoreShowsIt() {
+    ClusterTracker tracker = new ClusterTracker(1, null);
+    var unused = tracker.recordStatus(ENDPOINTS.get(0), createStatus("sales"));
+    ReplicaStatus restored = createStatus("other").toBuilder().setLastIndex(1L << 51).build();
+
+    assertThat(tracker.recordStatus(ENDPOINTS.get(0), restored)).isTrue();
+    assertThat(tracker.getHeaderValue()).isEqualTo("other");
+  }
+
+  @Test
+  void replacingClusterIsReportedOnlyWhileItHasMostEndpoints() {
+    ClusterTracker tracker = new ClusterTracker(ENDPOINTS.size(), "sales");
+    var unused = tracker.recordStatus(ENDPOINTS.get(0), createStatus("trial"));
+    assertThat(tracker.findReplacingId()).isNull();
+
+    unused = tracker.recordStatus(ENDPOINTS.get(1), createStatus("trial"));
+    assertThat(tracker.findReplacingId()).isEqualTo("trial");
+
+    unused = tracker.recordStatus(ENDPOINTS.get(1), createStatus("sales"));
+    assertThat(tracker.findReplacingId()).isNull();
+  }
+
   @Test
   void configuredIdNeverChanges() {
     client = new SimulatedClient(options -> options.setClusterId("sales"));

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.sunlog.api.ClusterHeader;
 import io.sunlog.server.security.CorsOrigins;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +21,9 @@ final class Cors {
           HttpResponseStatus.OK,
           HttpHeaderValues.TEXT_PLAIN.toString(),
           "access-control-allow-methods: GET, POST",
-          "access-control-allow-headers: authorization, content-type, if-none-match, last-event-id",
+          "access-control-allow-headers: authorization, content-type, if-none-match, last-event-id,"
+              + " "
+              + ClusterHeader.NAME,
           "access-control-max-age: 7200");
 
   private final Map<String, byte[]> headersByOrigin = new HashMap<>();
