@@ -16,6 +16,6 @@ It is a profile, and not the standard, because about one seed in 300 still fails
 | 3245bce2 | `outages`, 446100000 | 1,000 | 446100488: HANG-445. 446100670: [CRASH-447](crash-447-repeated-bootstrap-fences-learner.md). And the two below |
 | With the fixes of those | `outages`, 446100000 | 600 | 446100597: two failed leaderships, as in HANG-446. 446100592: a leader whose disk takes 260 ms applies 113 entries late, and answers none of its own clients. Not traced further |
 | The same | Standard, 1; `rollbacks`, 449000000 | 2,000; 1,200 | None |
-| The same | Standard, 449100000 | 1,200 | 449100316: OTHER-448, a heartbeat's reply with the log time -1, which the codec refuses. It is open, and its cause was not traced |
+| The same | Standard, 449100000 | 1,200 | 449100316: [OTHER-448](other-448-unknown-log-time-adopted.md) |
 
 Not done: the scenarios still default to leases on, although the new classes turn them off.

@@ -261,10 +261,11 @@ public final class ReplicatedLog implements LogView {
 
   /**
    * Catches up with {@code peerMillis}, the log time of a peer with the same last entry. That entry
-   * may have been old when this replica received or reloaded it.
+   * may have been old when this replica received or reloaded it. A negative time is unknown.
    */
   public void adoptLogTime(long peerMillis, boolean fromLeader) {
-    if ((fromLeader || !logTimeSynchronized)
+    if (peerMillis >= 0
+        && (fromLeader || !logTimeSynchronized)
         && peerMillis - getCorrectedLogTimeMillis() >= MIN_ADOPTED_MILLIS) {
       setLogTime(peerMillis);
     }

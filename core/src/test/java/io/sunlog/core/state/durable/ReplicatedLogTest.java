@@ -6,9 +6,11 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import io.sunlog.core.execution.ApplierFixture;
 import io.sunlog.core.execution.EchoStateMachine;
 import io.sunlog.core.model.log.Grant;
+import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPrefix;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.quorum.QuorumConfiguration;
+import io.sunlog.core.state.peer.ReportedLogTimes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,17 @@ class ReplicatedLogTest {
 
     assertThat(log.getLastIndex()).isEqualTo(3);
     assertThat(log.getGrants().getGrants(TERM)).isEmpty();
+  }
+
+  /** The entry stands for a clock correction that has taken the log time below 0. */
+  @Test
+  void unknownLogTimeIsNotAdopted() {
+    ReplicatedLog log = createLog();
+    log.appendReceived(LogEntry.create(1, TERM, -5000, new Payload.NoOp(0)));
+
+    log.adoptLogTime(ReportedLogTimes.UNKNOWN, false);
+
+    assertThat(log.getCorrectedLogTimeMillis()).isEqualTo(-5000);
   }
 
   private static Payload createGrant(int holder) {
