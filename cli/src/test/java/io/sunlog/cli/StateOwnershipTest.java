@@ -38,7 +38,7 @@ class StateOwnershipTest {
               + " Replica",
           "Metadata",
           "Recovery DiskLifeCycle DiskVerification Bootstrap EpochGuard CommitWitnesses"
-              + " PeerWatermarks RevertDetector CommitGuard TermState",
+              + " PeerWatermarks RevertDetector CommitGuard StateComparison TermState",
           "TermState",
           "Replica HeartbeatExchange LeaderRole Replicator Follower Candidate FastElection Voter"
               + " LeaderSuspicion Recovery VoteLeaseTimeout EpochGuard",
