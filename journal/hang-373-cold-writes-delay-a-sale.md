@@ -18,7 +18,8 @@ The harm to others is that every later entry waits for each load, and nothing bo
 | Hold cold writes at the gateway | They would stay charged, and shrink the limit of all requests, as in HANG-367 |
 | One class | In the first test, the sale's own small event had been evicted, and the flood kept it out |
 
-The cost is that a bulk job must resend some of its writes.
+The cost is that a bulk job must resend some of its writes. In one run of 60 s on three replicas of 256 MiB, batches of 300 writes to 400 large events had 5,056 answers and 13,639 refusals.
+A sale beside them had a p99 of 0.61 s, and the leader stayed. The same run was not made without the limit.
 
 ## What remains
 - Writes that alternate between events that are each admitted, but do not fit together, load at every step. So do writes through several replicas at once, each with its own limit.

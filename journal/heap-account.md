@@ -53,6 +53,15 @@ The inventory alone, in CPU time of one thread, on a machine at a load average o
 
 No difference exceeds the noise. A small event's load may be up to a quarter slower.
 
+On real processes, two callers sent batches of scattered orders, holds, blocks and channels, with resends, to events of up to 10,000,000 seats. Six more read them. Both runs preceded the limit of hang-373-cold-writes-delay-a-sale.md, and shared five busy cores.
+
+| Heap | Replicas | Minutes | Writes | Faults | Replicas that ended |
+|---|---|---|---|---|---|
+| 256 MiB | 3 | 20 | 37,599 | 5 kills, 5 rebuilds, 5 backups | None |
+| 5 GiB | 1 | 11 | 122,114 | 6 kills, 5 backups | None |
+
+At 256 MiB the replicas were often not ready, one backup found none that was, and a sale beside that load had a p99 of 6.5 s, with the faults. The main job was not measured again.
+
 ## Wrong guesses
 - A capture was first counted when its thread began to write it. With that thread hung, the walk found 8 MiB outside the account. It now counts by an upper estimate from the start.
 - The simulator first spilled at every scripted eviction. A spill makes a snapshot due, which removed the premise of a test of repairs.
