@@ -1,9 +1,15 @@
 """`sunlog recover`, `backup` and `restore` after kills and lost disks."""
 
+import contextlib
+import json
+import re
 import shutil
+import sqlite3
+import subprocess
+import sys
 import time
 
-from harness import Session, SystemTest, mark_slow, wait_until
+from harness import SUNLOG, Session, SystemTest, mark_slow, wait_until
 
 
 class RecoveryTest(SystemTest):
@@ -34,6 +40,46 @@ class RecoveryTest(SystemTest):
                 self.recover_from_replica(cluster, survivor)
                 self.assertEqual(cluster.list_order_ids("gig"), order_ids)
                 cluster.kill_replicas()
+
+    def test_consumer_of_the_warehouse_guide_follows_a_recovery(self):
+        """WRONG-485. The test applies the guide's remedy for `entries_lost`."""
+        guide = (SUNLOG.parent / "docs/guides/warehouse.md").read_text()
+        source = re.search(r"<<'END'\n(.*?)\nEND", guide, re.DOTALL)[1]
+        path = self.directory / "warehouse.db"
+        database = self.enterContext(contextlib.closing(sqlite3.connect(path, 30, isolation_level=None)))
+        cluster = self.start_cluster()
+
+        def consume_through(index):
+            """Returns the consumer's error output, which is empty if it has passed index."""
+            consumer = self.start_process(
+                [sys.executable, "-c", source, path, "http://" + cluster.get_address("a-1", "http")],
+                stderr=subprocess.PIPE)
+            wait_until(lambda: database.execute("SELECT 1 FROM sqlite_master WHERE name = 'sold'").fetchall(),
+                       "the consumer's tables")
+            wait_until(lambda: consumer.poll() is not None
+                       or database.execute("SELECT 1 FROM position WHERE next_index > ?", [index]).fetchall(),
+                       f"the consumer to pass index {index}")
+            consumer.kill()
+            return consumer.communicate()[1]
+
+        session = Session(cluster)
+        session.create_event()
+        kept_id = session.order_seat(1)
+        cluster.read_resource("/v1/events/gig/seats/1", "a-3")
+        cluster.stop_replicas("a-3")
+        consume_through(int(session.order_seat(2)[1:]))
+        self.recover_from_replica(cluster, "a-3")
+        later_id = Session(cluster).order_seat(3)
+
+        gap = json.loads(consume_through(int(later_id[1:])))
+        self.assertEqual(gap["reason"], "entries_lost")
+        database.execute("DELETE FROM sold WHERE CAST(substr(order_id, 2) AS INTEGER) > ?",
+                         [gap["entries"][0]["recovery"]["last_kept_index"]])
+        database.execute("UPDATE position SET next_index = ?", [gap["next_index"]])
+
+        self.assertEqual(consume_through(int(later_id[1:])), "")
+        self.assertEqual(database.execute("SELECT seat, order_id FROM sold ORDER BY seat").fetchall(),
+                         [(1, kept_id), (3, later_id)])
 
     def test_restore_after_a_recovery_reissues_no_order_id(self):
         cluster = self.start_cluster()
