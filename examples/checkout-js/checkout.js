@@ -93,10 +93,11 @@ export async function completeCheckout({ client, store, payments, cart, reportSt
     const orders = await listPaidOrders();
     const otherOrders = orders.filter((order) => order.buyer !== buyer);
     const transferred = await findTransferredPurchase(holdId, otherOrders);
-    if (transferred?.startsWith(MISSING)) return transferred;
-    for (const order of orders.filter((candidate) => transferred || candidate.buyer === buyer)) {
+    const isMissing = transferred?.startsWith(MISSING);
+    for (const order of orders.filter((candidate) => (transferred && !isMissing) || candidate.buyer === buyer)) {
       getOrThrow(await client.refundOrder({ ...owner, buyer: order.buyer, order_id: order.order_id }));
     }
+    if (isMissing) return transferred;
     await payments.refundCharge(cart.id);
     await reportStep('refund completed');
     return savedFailure;

@@ -143,16 +143,17 @@ record Checkout(
     List<Order> otherOrders =
         orders.stream().filter(order -> !order.getBuyer().equals(cart.buyer())).toList();
     Optional<String> transferred = findTransferredPurchase(holdId, otherOrders);
-    if (transferred.isPresent() && transferred.get().startsWith(MISSING)) {
-      return transferred.get();
-    }
+    Optional<String> missing = transferred.filter(result -> result.startsWith(MISSING));
     for (Order order : orders) {
-      if (transferred.isPresent() || order.getBuyer().equals(cart.buyer())) {
+      if ((transferred.isPresent() && missing.isEmpty()) || order.getBuyer().equals(cart.buyer())) {
         client
             .getInventory()
             .refundOrder(cart.eventId(), order.getOrderId(), order.getBuyer())
             .getValueOrThrow();
       }
+    }
+    if (missing.isPresent()) {
+      return missing.get();
     }
     payments.refundCharge(cart.id());
     stepListener.accept("refund completed");

@@ -14,6 +14,7 @@ import io.sunlog.api.v1.OpenEventRequest;
 import io.sunlog.api.v1.PurchaseHoldRequest;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Request;
+import io.sunlog.api.v1.SeatList;
 import io.sunlog.api.v1.Section;
 import io.sunlog.api.v1.TransferOrderRequest;
 import io.sunlog.client.Inventory;
@@ -230,6 +231,28 @@ abstract class CheckoutContract {
     restoreBackup(withOrder);
 
     assertThat(killAfterStep("done")).isEqualTo("missing: " + transferredId);
+  }
+
+  /** WRONG-486. */
+  @Test
+  void cancelsTheBuyersPartOfATransferThatARestoreBringsBackAfterTheRefund() throws Exception {
+    Backup withoutOrder = takeBackup();
+    var transfer =
+        TransferOrderRequest.newBuilder()
+            .setEventId(id)
+            .setOrderId(killAfterStep("purchase"))
+            .setBuyer(BUYER)
+            .setToBuyer("bo")
+            .setSeats(SeatList.newBuilder().addNumbers(1));
+    String transferredId = inventory.transferOrder(transfer.build()).getValueOrThrow().getOrderId();
+    Backup withOrders = takeBackup();
+    restoreBackup(withoutOrder);
+    assertThat(killAfterStep("done")).isEqualTo("failed: invalid_client_id");
+    restoreBackup(withOrders);
+
+    assertThat(killAfterStep("done")).isEqualTo("missing: " + transferredId);
+    assertSeatCounts(0, 1);
+    assertThat(inventory.getSeat(id, 1).getValueOrThrow().getOrderId()).isEqualTo(transferredId);
   }
 
   /** WRONG-326. */
