@@ -339,6 +339,33 @@ class SeatManifestTest {
         .withMessageEndingWith("map.csv: the file lists 20 seats, but --total-seats is 30");
   }
 
+  /** The last line is a wrong sum, and has the text of a standing area or a named row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Razem,,25", "S,Razem,25"})
+  void totalFindsASumWithAWrongValueAndAnUnknownWord(String sumLine) throws IOException {
+    String text = "section,row,seats\nS,A,10\nS,B,11\n";
+    totalSeats = Optional.of(21L);
+
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest(text + sumLine, UTF_8))
+        .withMessageEndingWith("the file lists 46 seats, but --total-seats is 21");
+    assertThat(parseManifest(text, UTF_8).getSections(0).getRowsCount()).isEqualTo(2);
+  }
+
+  /** Without the step, the section has the text of one with even numbers. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"1 | [1, 2]", "2 | []", "'' | []"})
+  void stepSeparatesTheSeatsOfASectionThatSellsEverySecondSeat(String step, String aisles)
+      throws IOException {
+    String lines = "section,row,seat,step\nS,A,2,?\nS,A,4,?\nS,A,6,?\nS,B,2,?\nS,B,4,?\nS,B,6,?";
+
+    assertThat(parseManifest(lines.replace("?", step), UTF_8).getSections(0).getRowsList())
+        .extracting(row -> row.getAislesAfterList().toString())
+        .containsExactly(aisles, aisles);
+  }
+
   /** The first row is the uncertain one. */
   @ParameterizedTest
   @CsvSource(
