@@ -10,6 +10,8 @@ Found by an independent tester in Chromium (a model).
 | A paused first replica cost 12 s; the map blinked in an outage | It got both a stale read and a stream; sections were cleared before the states arrived | A timeout selects the next replica; both are drawn together |
 | A new `#token` needed a reload; the legend broke within its items | | The page reloads itself; items wrap whole |
 
-Unchanged: the map shows no cancellation, which the stream does not carry. The dashboard quotes the browser's error, can advise about links for half a second after a kill, and shows the quorum as it alternates between equally near followers.
+The banner of a replica that does not answer began with the browser's error. It now says what failed, and has that text in parentheses.
 
-**Tests.** `DashboardTest.reasonOfAMoveNamesTheDemandAtTheNewLeader` and `SeatMapPageTest.skipsAWrongPathAndAcceptsAnAddressAsAnAddressBarShowsIt`.
+Open, each with a test that is expected to fail: the map shows no cancellation, which the stream does not carry. The dashboard can advise about links for half a second after a kill, and shows the quorum as it alternates between equally near followers.
+
+**Tests.** `DashboardTest.reasonOfAMoveNamesTheDemandAtTheNewLeader`, `DashboardTest.pageFollowsTheClusterFromItsStartToItsEnd` and `SeatMapPageTest.skipsAWrongPathAndAcceptsAnAddressAsAnAddressBarShowsIt`.

@@ -78,6 +78,7 @@ class DashboardTest extends BrowserFixture {
 
     cluster.stopReplica(0);
     waitUntil(() -> assertThat(readText("#incident")).contains("does not answer"));
+    assertThat(readText("#incident p")).startsWith("The last request to it failed (");
     assertThat(browser.getTitle()).startsWith("no answer");
     cluster.startReplica(0);
     waitUntil(() -> assertThat(readText("#incident")).startsWith("This replica is cut off"));

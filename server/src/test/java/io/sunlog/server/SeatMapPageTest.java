@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens {@code examples/seat-map} in Chromium, from another origin than the replicas'. */
 @Timeout(180)
@@ -115,6 +116,16 @@ class SeatMapPageTest extends BrowserFixture {
     browser.get(pageUrl.replaceFirst("replicas=.*", "replicas=" + addresses));
 
     waitUntil(() -> assertThat(readText("#status")).isEqualTo("Live, from " + cluster.getUrl(1)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-390", withExceptions = AssertionError.class)
+  void showsThatTheEventIsCancelled() throws Exception {
+    cluster.sendWrite(0, EVENT_PATH + "/cancel", "'first_unanswered_sequence':0");
+    browser.navigate().refresh();
+    waitUntil(() -> assertThat(readText("#status")).doesNotStartWith("Connecting"));
+
+    assertThat(readText("body")).containsIgnoringCase("cancelled");
   }
 
   /** WRONG-332. The index stands for the whole body, with its staleness and clock token. */

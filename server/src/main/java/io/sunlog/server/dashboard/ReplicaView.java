@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param inQuorum whether it is among the replicas whose fsyncs reach the leader first
  * @param roundTripMs its own round trip to each replica; null where it has none
  */
-record ReplicaView(
+public record ReplicaView(
     String id,
     String region,
     @Nullable String httpAddress,
@@ -32,7 +32,7 @@ record ReplicaView(
     @Nullable Double syncMs,
     List<@Nullable Double> roundTripMs) {
 
-  static List<ReplicaView> describeReplicas(
+  public static List<ReplicaView> describeReplicas(
       Membership membership, ReplicaStatus status, Map<String, String> httpAddresses) {
     List<Integer> quorum = findFastestQuorum(status);
     List<ReplicaView> views = new ArrayList<>();

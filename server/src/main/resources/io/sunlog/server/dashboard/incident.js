@@ -35,7 +35,7 @@ export function renderConnectionError(model, message) {
   return renderBanner(
     'This replica does not answer',
     'warning',
-    [`${message}.`, model && ` The grey figures below are its view at ${time}.`],
+    [`The last request to it failed (${message}).`, model && ` The grey figures below are its view at ${time}.`],
     'Every other replica serves the same page.',
     model?.replicas.filter((replica) => replica.id !== model.status.id) ?? [],
   );

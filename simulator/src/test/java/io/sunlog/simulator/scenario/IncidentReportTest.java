@@ -15,13 +15,16 @@ import io.sunlog.core.model.message.Telemetry;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.server.dashboard.ReplicaView;
 import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.server.monitoring.Diagnosis.State;
 import io.sunlog.server.monitoring.ReplicaState;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the replicas report to an operator during each kind of incident. */
 class IncidentReportTest extends Scenario {
@@ -86,6 +89,34 @@ class IncidentReportTest extends Scenario {
         .isEqualTo(ReplicaState.NO_LINK);
     for (int replica : getReplicasExcept(LONDON_1)) {
       assertThat(getDiagnosis(replica).advice()).isEqualTo("Check the network links of london-1.");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-390", withExceptions = AssertionError.class)
+  void killedReplicaIsNeverReportedAsALinkFailure() {
+    startCluster();
+
+    getReplica(SEOUL).killProcess();
+
+    for (int step = 0; step < 200; step++) {
+      cluster.runFor(ofMillis(10));
+      assertThat(getDiagnosis(TOKYO_1).advice()).doesNotContain("network links");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-390", withExceptions = AssertionError.class)
+  void shownQuorumDoesNotAlternateBetweenEquallyNearFollowers() {
+    startCluster();
+    moveLeader(FRANKFURT_1);
+    startLoad(FRANKFURT_1);
+    cluster.runFor(ofSeconds(2));
+    List<String> first = listShownQuorum(FRANKFURT_1);
+
+    for (int step = 0; step < 20; step++) {
+      cluster.runFor(ofMillis(500));
+      assertThat(listShownQuorum(FRANKFURT_1)).isEqualTo(first);
     }
   }
 
@@ -249,6 +280,15 @@ class IncidentReportTest extends Scenario {
 
   private Message.Heartbeat getHeartbeat(int viewer, int sender) {
     return cluster.getStatus(viewer).peers().get(sender).heartbeat();
+  }
+
+  private List<String> listShownQuorum(int viewer) {
+    return ReplicaView.describeReplicas(
+            cluster.getMembership(), cluster.getStatus(viewer), Map.of())
+        .stream()
+        .filter(ReplicaView::inQuorum)
+        .map(ReplicaView::id)
+        .toList();
   }
 
   private Diagnosis getDiagnosis(int viewer) {
