@@ -9,6 +9,15 @@ groups:
         annotations:
           summary: "Cluster {{ $labels.cluster_id }} has no leader, so writes have stopped."
 
+      # The other rules need a replica that answers. If the job has several clusters, give each
+      # target the label cluster_id.
+      - alert: SunlogAllReplicasDown
+        expr: max by (cluster_id) (up{job="sunlog"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica answers scrapes, so writes have probably stopped."
+
       - alert: SunlogNoFailureTolerated
         expr: |
           max by (cluster_id) (sunlog_failures_tolerated) <= 0

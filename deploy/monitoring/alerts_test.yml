@@ -19,6 +19,24 @@ tests:
             exp_annotations:
               summary: "Cluster c has no leader, so writes have stopped."
 
+  - name: "SunlogAllReplicasDown: one answering replica is enough"
+    interval: 1m
+    input_series:
+      - series: up{job="sunlog", instance="a", region="tokyo"}
+        values: 0x20
+      - series: up{job="sunlog", instance="b", region="seoul"}
+        values: 1x9 0x10
+      - series: up{job="sunlog-archive", instance="c"}
+        values: 1x20
+    alert_rule_test:
+      - {alertname: SunlogAllReplicasDown, eval_time: 9m, exp_alerts: []}
+      - alertname: SunlogAllReplicasDown
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No replica answers scrapes, so writes have probably stopped."
+
   - name: "SunlogNoFailureTolerated: the best view counts, and a single replica is exempt"
     interval: 1m
     input_series:
