@@ -93,6 +93,7 @@ public final class OpenApiDocument {
             "200",
             describeContent(
                 STREAM_DESCRIPTION, "text/event-stream", OpenApiSchemas.createSchema("string")));
+    describeHttpFields();
 
     ObjectNode document = OpenApiSchemas.createObject().put("openapi", "3.0.3");
     document
@@ -112,6 +113,46 @@ public final class OpenApiDocument {
         .put("scheme", "bearer");
     components.set("schemas", schemas.getComponents());
     return document;
+  }
+
+  /** Adds the headers, parameters and status that have no field in the .proto files. */
+  private void describeHttpFields() {
+    ObjectNode range = getReadOperation("/v1/events/{event_id}/seats");
+    addParameter(range, "If-None-Match", "header", "The ETag of an earlier response.");
+    ObjectNode responses = range.withObjectProperty("responses");
+    responses.putObject("304").put("description", "The states are those of If-None-Match.");
+    for (String status : List.of("200", "304")) {
+      responses
+          .withObjectProperty(status)
+          .putObject("headers")
+          .putObject("ETag")
+          .put("description", "Depends only on states, so it works on any replica.")
+          .set("schema", OpenApiSchemas.createSchema("string"));
+    }
+
+    ObjectNode stream = getReadOperation("/v1/events/{event_id}/seats/stream");
+    addParameter(stream, "Last-Event-ID", "header", "A resume_token.");
+    addParameter(
+        stream,
+        "access_token",
+        "query",
+        "A token of the read role, for EventSource, which cannot send a header.");
+  }
+
+  private ObjectNode getReadOperation(String path) {
+    return (ObjectNode) paths.required(path).required("get");
+  }
+
+  private static void addParameter(
+      ObjectNode operation, String name, String location, String description) {
+    operation
+        .withArrayProperty("parameters")
+        .addObject()
+        .put("name", name)
+        .put("in", location)
+        .put("required", false)
+        .put("description", description)
+        .set("schema", OpenApiSchemas.createSchema("string"));
   }
 
   /** Returns the operation's responses, which lack the successful one. */

@@ -28,6 +28,18 @@ class OpenApiDocumentTest {
   }
 
   @Test
+  void describesConditionalRangesAndTheStreamsHttpParameters() {
+    JsonNode range = document.get("paths").get("/v1/events/{event_id}/seats").path("get");
+    JsonNode stream = document.get("paths").get("/v1/events/{event_id}/seats/stream").path("get");
+
+    assertThat(range.path("parameters").findValuesAsText("name")).contains("If-None-Match");
+    assertThat(range.at("/responses/200/headers").has("ETag")).isTrue();
+    assertThat(range.at("/responses/304/headers").has("ETag")).isTrue();
+    assertThat(stream.path("parameters").findValuesAsText("name"))
+        .contains("Last-Event-ID", "access_token");
+  }
+
+  @Test
   void takesFieldsResultsAndCommentsFromTheProtoFiles() {
     JsonNode schemas = document.at("/components/schemas");
 
