@@ -8,4 +8,4 @@
 
 **Suggested fix.** Admit less during a replay, and start with compiled code.
 
-**Test.** `PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` runs `restart-at-peak.yaml`, and is expected to fail. It needs a whole machine, and has been run only at 1% of its rate, to check it for errors. The planned changes have no test.
+**Test.** `PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` runs `restart-at-peak.yaml`, and is expected to fail. It needs a whole machine, and has been run only at 1% of its rate, to check it for errors. It failed there too, on four cores of an overloaded machine, which shows nothing about the peak. The planned changes have no test.

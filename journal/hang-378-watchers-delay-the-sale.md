@@ -8,4 +8,4 @@
 
 **Suggested fix.** Profile a valid run on separate machines first. Then try separate gateways for watchers, and one rule for exporting an overload.
 
-**Test.** `PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is expected to fail. It needs a whole machine, and has been run only at 1% of its load, to check it for errors. The overload's misses were single runs of `tools/overload.sh`, and have no test.
+**Test.** `PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is expected to fail. It needs a whole machine, and has been run only at 1% of its load, where its assertion holds. The overload's misses were single runs of `tools/overload.sh`, and have no test.

@@ -2,6 +2,7 @@
 
 import atexit
 import base64
+import functools
 import http.client
 import json
 import os
@@ -330,6 +331,29 @@ def mark_slow(test):
     """Excludes a test method or class from `run.py --quick`."""
     test.is_slow = True
     return test
+
+
+def expect_failure(bug_id):
+    """Like unittest.expectedFailure, but any exception other than AssertionError is an error."""
+    def raise_error(error):
+        raise error
+
+    def decorate_test(test):
+        @unittest.expectedFailure
+        @functools.wraps(test)
+        def run_test(self):
+            try:
+                test(self)
+            except AssertionError as failure:
+                print(f"expected failure {bug_id}: {failure}")
+                raise
+            except unittest.SkipTest:
+                raise
+            except BaseException as error:
+                # unittest expects no failure of a cleanup.
+                self.addCleanup(raise_error, error)
+        return run_test
+    return decorate_test
 
 
 class SystemTest(unittest.TestCase):

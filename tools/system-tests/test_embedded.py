@@ -1,6 +1,6 @@
 """Bursts of large commands and results against the real heaps of three embedded replicas."""
 
-from harness import BASE_PORT, SystemTest, mark_slow
+from harness import BASE_PORT, SystemTest, expect_failure, mark_slow, require_condition
 from java_program import JavaProgram
 
 MAX_WAIT_MS = 10_000
@@ -59,11 +59,20 @@ class EmbeddedTest(SystemTest):
         self.assertGreater(min(map(int, self.read_counts(replicas))), count)
 
     def test_large_results_with_an_estimate_do_not_stop_the_client_of_another_replica(self):
-        """Without the estimate, docs/concepts/guarantees.md excludes this case from its promise."""
-        replicas = self.start_replicas("3g", "-DnanosPerResultByte=10")
+        self.check_wait_beside_large_results("-DnanosPerResultByte=10")
+
+    @expect_failure("HANG-375")
+    def test_large_results_without_an_estimate_do_not_stop_the_client_of_another_replica(self):
+        self.check_wait_beside_large_results()
+
+    def check_wait_beside_large_results(self, *java_options):
+        replicas = self.start_replicas("3g", *java_options)
         replicas[1].send_line("probe")
         self.run_bursts(replicas[0], 1, 60_000, 8, 24)
         self.run_bursts(replicas[0], 4, 1000, 8, 1_000_000)
-        self.assertGreater(min(map(int, self.read_counts([replicas[0], replicas[2]]))), 60_000)
+        counts = self.read_counts([replicas[0], replicas[2]])
+        require_condition(min(map(int, counts)) > 60_000, f"the command counts are {counts}")
         replicas[1].send_line("stop")
-        self.assertLessEqual(int(replicas[1].read_line("probe")), MAX_WAIT_MS)
+        # A request that times out prints its exception instead of the wait.
+        wait_ms = replicas[1].read_line("probe")
+        self.assertTrue(wait_ms.isdigit() and int(wait_ms) <= MAX_WAIT_MS, f"the longest wait in ms: {wait_ms}")

@@ -14,7 +14,8 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import SUNLOG, Session, SystemTest, mark_slow, prepare_program, require_condition, wait_until
+from harness import (SUNLOG, Session, SystemTest, expect_failure, mark_slow, prepare_program, require_condition,
+                     wait_until)
 
 RELEASED_PROGRAM = Path(os.environ.get("RELEASED_CHECKOUT", "")).resolve() / "sunlog"
 REPLICA_COUNT = int(os.environ.get("REPLICA_COUNT", "3"))
@@ -237,13 +238,11 @@ class UpgradeTest(SystemTest):
     def test_longer_log_of_another_cluster_is_fenced(self):
         self.check_foreign_directory(40)
 
-    def test_truncated_feed_is_served_and_backed_up_while_a_replica_is_down(self):
-        """It also runs with a checkout of cffc894, which did not record its truncations."""
-        cluster = self.start_release(settings={"log_retention": "16MiB"})
+    def upgrade_truncated_feed_without_the_last_replica(self, cluster):
+        """Returns the appended records. It also runs with cffc894, which did not record its truncations."""
         session = Session(cluster)
         session.create_event()
         records = session.append_records(44)
-        last_index = max(records)
         wait_until(lambda: cluster.read_resource("/v1/log?from=1&limit=1").get("reason") == "log_compacted",
                    "the feed's truncation")
         cluster.stop_replicas()
@@ -253,8 +252,25 @@ class UpgradeTest(SystemTest):
         start_new_release(cluster, *started_ids)
         cluster.wait_until_ready(*started_ids)
         session.order_seat(7)
+        return records
+
+    @expect_failure("HANG-372")
+    def test_truncated_feed_is_served_and_backed_up_within_20_s_while_a_replica_is_down(self):
+        cluster = self.start_release(settings={"log_retention": "16MiB"})
+        if cluster.get_status("a-1").get("versions", {}).get("protocol", 0) >= MIN_PROTOCOL:
+            self.skipTest("only the releases before 0.1.0 lack a retention index")
+        self.upgrade_truncated_feed_without_the_last_replica(cluster)
+        time.sleep(20)
+        outcomes = [cluster.send_request(item, "GET", "/v1/log?limit=1")["outcome"] for item in cluster.ids[:-1]]
+        backup = cluster.run_command("backup", self.directory / "sale.backup", check=False)
+        self.assertEqual((set(outcomes), backup.returncode), ({"ok"}, 0), backup.stderr)
+
+    def test_truncated_feed_is_served_and_backed_up_while_a_replica_is_down(self):
+        cluster = self.start_release(settings={"log_retention": "16MiB"})
+        records = self.upgrade_truncated_feed_without_the_last_replica(cluster)
+        started_ids = cluster.ids[:-1]
         deadline = time.monotonic() + ABSENCE_TIMEOUT_S + MAX_WRITE_GAP_S
-        cluster.run_command("backup", self.directory / "partial.backup", "--feed-from", last_index)
+        cluster.run_command("backup", self.directory / "partial.backup", "--feed-from", max(records))
 
         def read_first_page(replica_id):
             page = cluster.send_request(replica_id, "GET", "/v1/log?limit=1")

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The watermark through power losses, errors, wipes and several rollbacks. */
 class ExternalWatermarkTest {
@@ -172,6 +173,18 @@ class ExternalWatermarkTest {
         .withMessageContaining("has written it since this start");
 
     assertThat(recoverState(beforeSale).damage()).contains(ROLLBACK + " 13");
+  }
+
+  /** The original is stopped, and the clone under another path rejoins its own cluster. */
+  @Test
+  @ExpectedToFail(value = "OTHER-393", withExceptions = AssertionError.class)
+  void cloneThatRunsAheadDoesNotFlagItsIntactOriginal() throws IOException {
+    MemoryFileSystem clone = volume.copy();
+    clone.setDirectoryPath("memory:/clone/");
+
+    writeLog(openStorage(clone, runtimeDirectory), createVoter(2, 13), createEntries(13, 13));
+
+    assertThat(recoverState(volume).damage()).isNull();
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the compressed segments of the change feed, and their key index. */
 class FeedCompressionTest {
@@ -218,6 +219,18 @@ class FeedCompressionTest {
       assertThat(damaged.listFiles()).noneMatch(name -> name.startsWith("detached"));
     }
     assertThat(harmlessCount).isGreaterThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-393", withExceptions = AssertionError.class)
+  void runningReplicaRewritesADamagedCopyOfAHeader() throws IOException {
+    StorageFixture fixture = writeCompressedFeed();
+    disk.flipBit(SEGMENT, 20, 0);
+
+    scrubFeed(fixture);
+    fixture.close();
+
+    assertThat(inspectDamage(disk)).isEmpty();
   }
 
   @ParameterizedTest

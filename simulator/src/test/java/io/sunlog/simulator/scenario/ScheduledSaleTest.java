@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader opens and closes sales at the times that their events name. */
 class ScheduledSaleTest extends Scenario {
@@ -28,6 +29,8 @@ class ScheduledSaleTest extends Scenario {
 
   /** The commit from Tokyo takes 33 ms. */
   private static final Duration MAX_OPENING_DELAY = ofMillis(50);
+
+  private static final Duration MAX_ONE_WAY_DELAY = ofMillis(125);
 
   @BeforeEach
   void synchronizeClocks() {
@@ -75,6 +78,41 @@ class ScheduledSaleTest extends Scenario {
     cluster.runFor(ofMillis(300));
 
     assertThat(listScheduledWrites()).containsExactly("OPEN_EVENT");
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-384", withExceptions = AssertionError.class)
+  void saleOpensOnTimeAfterTheLeaderHasBeenCutFromFivePeersForLong() {
+    startCluster();
+    List.of(FRANKFURT_1, FRANKFURT_2, LONDON_1, LONDON_2, VIRGINIA_2)
+        .forEach(peer -> network.cutLink(TOKYO_1, peer));
+    cluster.runFor(Duration.ofMinutes(5));
+
+    runUntilWallTime(createSale(2000, ""));
+    cluster.runFor(MAX_OPENING_DELAY.plus(MAX_ONE_WAY_DELAY));
+
+    assertThat(listScheduledWrites()).containsExactly("OPEN_EVENT");
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-392", withExceptions = AssertionError.class)
+  void manySalesWithOneOpeningTimeAllOpenOnTime() {
+    int saleCount = 2000;
+    builder.setSegmentBytes(1 << 20);
+    startCluster();
+    long openingMillis = cluster.readMedianWallTimeMillis() + 4000;
+    for (int number = 0; number < saleCount; number++) {
+      Request.Builder request = InventoryRequests.createEvent("sale-" + number, 10).toBuilder();
+      request.getCreateEventBuilder().setOpensAt(formatTime(openingMillis));
+      loadCalls.add(submitWrite(TOKYO_1, request.build()));
+      cluster.runFor(ofMillis(1));
+    }
+    assertLoadSucceeded(ofSeconds(1));
+
+    runUntilWallTime(openingMillis);
+    cluster.runFor(MAX_OPENING_DELAY);
+
+    assertThat(listScheduledWrites().size()).as("opened sales").isEqualTo(saleCount);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts of commands that take milliseconds each. */
 class SlowCommandTest extends Scenario {
@@ -103,6 +104,17 @@ class SlowCommandTest extends Scenario {
   void writesResumeAfterAFirstWindowOfVerySlowCommands() {
     startSlowCluster(ofMillis(60));
     submitBurst(TOKYO_1, 1, SLOW_RECORD_BYTES);
+    cluster.runFor(ofMillis(200));
+    assertWritesResume(getAllReplicas());
+  }
+
+  /** The cheap commands have the first byte and nearly the length of the costly ones. */
+  @Test
+  @ExpectedToFail(value = "HANG-375", withExceptions = AssertionError.class)
+  void writesResumeAfterCostlyCommandsThatResembleCheapOnes() {
+    startSlowCluster(ofMillis(40));
+    submitBurst(TOKYO_1, 3, SLOW_RECORD_BYTES - 1).forEach(this::awaitOk);
+    submitBurst(TOKYO_1, 3, SLOW_RECORD_BYTES);
     cluster.runFor(ofMillis(200));
     assertWritesResume(getAllReplicas());
   }

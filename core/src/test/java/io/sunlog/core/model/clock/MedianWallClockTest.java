@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.support.Timeouts;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replica 0 of five estimates the median. The replies of its peers arrive at {@link #NOW}. */
 class MedianWallClockTest {
@@ -44,6 +45,18 @@ class MedianWallClockTest {
 
     assertThat(clock.readMillis(TRUE_MILLIS, NOW)).isEqualTo(TRUE_MILLIS);
     assertThat(clock.readMillis(TRUE_MILLIS + 60_000, NOW)).isEqualTo(TRUE_MILLIS - 10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-401", withExceptions = AssertionError.class)
+  void fastOscillatorDoesNotAdvanceTheTimeWhileAllWallClocksAreCorrect() {
+    recordReplies(1, 1, 0, 0, 0, 0);
+
+    long localNanos = 990 * Timeouts.MILLISECOND;
+    ReplicaTime after900Millis = new ReplicaTime(localNanos, localNanos, localNanos, localNanos);
+
+    assertThat(clock.readMillis(TRUE_MILLIS + 900, after900Millis))
+        .isLessThanOrEqualTo(TRUE_MILLIS + 900);
   }
 
   private void recordReplies(long outboundMillis, long inboundMillis, long... errorsMillis) {

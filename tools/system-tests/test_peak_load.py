@@ -1,0 +1,41 @@
+"""Targets that need a whole idle machine of 32 cores. RATE_SCALE (default 1) multiplies the rates and the watchers."""
+
+import json
+import os
+import unittest
+
+from harness import BASE_PORT, SUNLOG, SystemTest, expect_failure, mark_slow, run_sunlog
+
+RATE_SCALE = float(os.environ.get("RATE_SCALE", "1"))
+WORKLOAD_DIRECTORY = SUNLOG.parent / "workloads"
+MAX_WRITE_GAP_MS = 10_000
+
+
+@mark_slow
+@unittest.skipUnless("PEAK_LOAD" in os.environ, "PEAK_LOAD is not set")
+class PeakLoadTest(SystemTest):
+
+    def run_workload(self, name, *options):
+        """Returns the report. A wrong answer or a failed fault raises SetupError."""
+        output_directory = self.directory / "bench"
+        run_sunlog("bench", "--workload", WORKLOAD_DIRECTORY / name, "--out", output_directory, "--rate-scale",
+                   RATE_SCALE, "--base-port", BASE_PORT, *options, timeout_s=800)
+        return json.loads((output_directory / "report.json").read_text())
+
+    @expect_failure("HANG-374")
+    def test_writes_resume_within_10_s_of_a_restart_of_all_replicas(self):
+        report = self.run_workload("restart-at-peak.yaml")
+        fault = report["faults"][0]
+        downtime_ms = 1000 * (fault["end_s"] - fault["at_s"])
+        gap_ms = max(region["longest_write_gap_ms"] for phase in report["phases"]
+                     for region in phase["regions"].values())
+        # With the client timeout of 15 s, an unknown outcome is a request that waited for longer still.
+        self.assertTrue(gap_ms - downtime_ms <= MAX_WRITE_GAP_MS and report["unknown"] == 0,
+                        f"a write gap of {gap_ms} ms, and {report['unknown']} unknown outcomes")
+
+    @expect_failure("HANG-378")
+    def test_100_000_watchers_cause_no_unknown_outcome(self):
+        report = self.run_workload("watched-sale.yaml", "--gateways", 2, "--warm-up", 30,
+                                   "--watchers", round(100_000 * RATE_SCALE))
+        write_p99_ms = report["phases"][0]["regions"]["tokyo"]["settled_writes"]["p99_ms"]
+        self.assertEqual(report["unknown"], 0, f"unknown outcomes, at a settled write p99 of {write_p99_ms} ms")
