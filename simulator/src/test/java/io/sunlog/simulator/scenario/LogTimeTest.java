@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The duration of a hold on three replicas, through failovers and with wrong clocks. */
 class LogTimeTest extends Scenario {
@@ -99,6 +100,21 @@ class LogTimeTest extends Scenario {
     applyToReplicas(SimulatedReplica::startProcess, LEADER, SUCCESSOR);
     cluster.runFor(ofSeconds(1));
     getReplica(GATEWAY).killProcess();
+
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-491", withExceptions = AssertionError.class)
+  void fastFollowerThatReturnsFromAPartitionShortensNoHold() {
+    restartSuccessorAfterGatewayPartition(10);
+
+    assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  @Test
+  void correctFollowerThatReturnsFromAPartitionShortensNoHold() {
+    restartSuccessorAfterGatewayPartition(0);
 
     assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
   }
@@ -341,6 +357,22 @@ class LogTimeTest extends Scenario {
     Duration step = ofMillis(2L * gainPercent);
     repeatAction(
         ofMillis(200), () -> applyToReplicas(replica -> replica.stepClocks(step, step), replicas));
+  }
+
+  /** The successor's new start hears only the gateway, and is then elected. */
+  private void restartSuccessorAfterGatewayPartition(int gatewayGainPercent) {
+    cluster.runFor(ofSeconds(1));
+    isolateReplica(GATEWAY);
+    accelerateClocks(gatewayGainPercent, GATEWAY);
+    cluster.runFor(ofSeconds(20));
+    network.releaseAllRules();
+    network.dropMessages(isFrom(GATEWAY).and(hasType(Message.VoteRequest.class)));
+    cluster.runFor(ofMillis(300));
+    network.cutLink(SUCCESSOR, LEADER);
+    network.cutLink(LEADER, SUCCESSOR);
+    getReplica(SUCCESSOR).restartProcess();
+    cluster.runFor(ofSeconds(1));
+    failOverToSuccessor();
   }
 
   private void isolateReplica(int replica) {
