@@ -62,7 +62,7 @@ public final class GatewayService
     for (EventExecutor loop : network.getEventLoops()) {
       clientsByLoop.put(loop, SunlogClient.connect(upstream.setEventLoopGroup((EventLoop) loop)));
     }
-    streams = new StreamHub(new UpstreamSource(client), network, this);
+    streams = new StreamHub(new UpstreamSource(client, new OpeningQueue()), network, this);
   }
 
   @Override

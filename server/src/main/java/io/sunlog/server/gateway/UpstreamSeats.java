@@ -6,7 +6,6 @@ import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.client.SeatStream;
-import io.sunlog.client.SunlogClient;
 import io.sunlog.server.service.RequestForwarder;
 import io.sunlog.server.stream.ResumeToken;
 import io.sunlog.server.stream.StreamSource;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one event's upstream seat stream, which fails over by itself, to a topic. */
@@ -24,27 +24,36 @@ final class UpstreamSeats implements SeatStream.Listener, StreamSource.Subscript
   /** No watcher gets a token with this tag, as the next snapshot replaces it. */
   private static final String ABSENT_LOG_TAG = "0";
 
-  private final SunlogClient client;
-  private final String eventId;
+  private final Function<SeatStream.Listener, SeatStream> opener;
+  private final OpeningQueue openings;
+  private final Runnable opening = this::openStream;
   private final StreamSource.SeatListener listener;
   private @Nullable SeatStream stream;
   private boolean cancelled;
 
-  UpstreamSeats(SunlogClient client, String eventId, StreamSource.SeatListener listener) {
-    this.client = client;
-    this.eventId = eventId;
+  UpstreamSeats(
+      Function<SeatStream.Listener, SeatStream> opener,
+      OpeningQueue openings,
+      StreamSource.SeatListener listener) {
+    this.opener = opener;
+    this.openings = openings;
     this.listener = listener;
   }
 
-  synchronized void openStream() {
+  void queueOpening() {
+    openings.addOpening(opening);
+  }
+
+  private synchronized void openStream() {
     if (!cancelled) {
-      stream = client.openSeatStream(eventId, this);
+      stream = opener.apply(this);
     }
   }
 
   @Override
   public synchronized void cancel() {
     cancelled = true;
+    openings.cancelOpening(opening);
     if (stream != null) {
       stream.close();
     }
@@ -62,6 +71,7 @@ final class UpstreamSeats implements SeatStream.Listener, StreamSource.Subscript
     if (update.getStates().isEmpty()) {
       listener.applyChanges(update.getChangesList(), index);
     } else {
+      openings.removeOpening(opening);
       listener.replaceStates(
           ResumeToken.parseToken(update.getResumeToken()),
           update.getStates().getBytes(US_ASCII),
@@ -71,7 +81,13 @@ final class UpstreamSeats implements SeatStream.Listener, StreamSource.Subscript
   }
 
   @Override
+  public void onInterruption(Response cause) {
+    openings.removeOpening(opening);
+  }
+
+  @Override
   public void onEnd(Response cause) {
+    openings.removeOpening(opening);
     if (cause.getOutcome() != Outcome.OUTCOME_REJECTED) {
       listener.endStreams(RequestForwarder.translateFailure(cause));
       return;

@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Feeds a gateway's streams from one upstream stream for each topic. */
-record UpstreamSource(SunlogClient client) implements StreamSource {
+record UpstreamSource(SunlogClient client, OpeningQueue openings) implements StreamSource {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   /** The index of a feed page is a barrier, unlike that of an inventory read. */
@@ -32,8 +32,9 @@ record UpstreamSource(SunlogClient client) implements StreamSource {
 
   @Override
   public Subscription followSeats(String eventId, long resumeIndex, SeatListener listener) {
-    UpstreamSeats seats = new UpstreamSeats(client, eventId, listener);
-    seats.openStream();
+    UpstreamSeats seats =
+        new UpstreamSeats(upstream -> client.openSeatStream(eventId, upstream), openings, listener);
+    seats.queueOpening();
     return seats;
   }
 
