@@ -27,6 +27,7 @@ record ServerDrain(SunlogNode node, ClientNetwork network, GrpcServer grpc, Http
   void drainServer() throws InterruptedException {
     long startNanos = System.nanoTime();
     node.startDrain();
+    network.getConnectionLimiter().startDrain();
     BooleanSupplier isDrained =
         () ->
             node.getStatus().drainPhase() == Drain.Phase.DRAINED

@@ -47,6 +47,7 @@ public final class SunlogGateway implements AutoCloseable {
   /** Stops what was started, last first. */
   private final Deque<Runnable> stopActions = new ArrayDeque<>();
 
+  private final ClientNetwork network;
   private final GatewayService service;
   private final GrpcServer grpc;
   private final HttpServer http;
@@ -58,8 +59,7 @@ public final class SunlogGateway implements AutoCloseable {
     int descriptorCount = DescriptorBudget.computeMaxConnections(RESERVED_REPLICA_COUNT);
     int maxConnections = (int) Math.min(descriptorCount, memory.getMaxConnections());
     // No protocol thread reports a load, so the migrator borrows no loop.
-    ClientNetwork network =
-        new ClientNetwork(maxConnections, memory, new EventLoopMigrator(() -> {}), () -> 0);
+    network = new ClientNetwork(maxConnections, memory, new EventLoopMigrator(() -> {}), () -> 0);
     stopActions.push(network::close);
     ScheduledExecutorService background =
         Executors.newSingleThreadScheduledExecutor(
@@ -122,6 +122,7 @@ public final class SunlogGateway implements AutoCloseable {
   public void drainAndClose() throws InterruptedException {
     try {
       service.startDrain();
+      network.getConnectionLimiter().startDrain();
       Thread.sleep(READINESS_DELAY);
       grpc.startDrain();
       http.startDrain();

@@ -13,6 +13,7 @@ import io.sunlog.server.security.CpuBudget;
 import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,10 +54,11 @@ public final class ClientConnection extends ChannelDuplexHandler {
   volatile boolean excess;
   boolean promotionAttempted;
 
-  ClientConnection(Channel channel, ClientMemory memory, CpuBudget anonymousBudget) {
+  ClientConnection(
+      Channel channel, ClientMemory memory, CpuBudget anonymousBudget, BooleanSupplier draining) {
     this.channel = channel;
     this.anonymousBudget = anonymousBudget;
-    throttle = new InputThrottle(channel, this::findCpuBudget);
+    throttle = new InputThrottle(channel, this::findCpuBudget, draining);
     this.memory = memory;
     account =
         memory.openAccount(() -> isAuthenticated() || isHandshakeAdmitted(), this::closeSocket);
@@ -109,7 +111,8 @@ public final class ClientConnection extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     // During a pause, Netty reads only after the client's FIN, and then all that the socket holds.
-    if (throttle.isPaused()) {
+    // No input may follow ignored requests, even if a drain has ended their pause.
+    if (throttle.isPaused() || anonymousRequestCount > MAX_ANONYMOUS_REQUESTS_PER_READ) {
       account.closeConnection();
     }
     if (account.isClosed()) {

@@ -47,6 +47,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private final Set<ClientConnection> excessConnections = new LinkedHashSet<>();
 
   private long refusalCount;
+  private volatile boolean draining;
 
   ConnectionLimiter(int maxConnections, ClientMemory memory) {
     this.maxConnections = maxConnections;
@@ -65,6 +66,11 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (connection.excess) {
       promoteConnection(connection, caller);
     }
+  }
+
+  /** Ends all pauses for CPU time, so that the requests which wait in a socket get an answer. */
+  public void startDrain() {
+    draining = true;
   }
 
   /** Returns the message for a request that is refused on an excess connection. */
@@ -103,7 +109,8 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     if (excess && excessConnections.size() == MAX_EXCESS_CONNECTIONS) {
       return null;
     }
-    ClientConnection connection = new ClientConnection(accepted, memory, anonymousBudget);
+    ClientConnection connection =
+        new ClientConnection(accepted, memory, anonymousBudget, () -> draining);
     Endpoints endpoints = new Endpoints(accepted.localAddress(), accepted.remoteAddress());
     connectionsByEndpoints.put(endpoints, connection);
     classifyConnection(connection, excess);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,11 @@ public final class InputThrottle {
 
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** A pause ends within this time after the start of a drain or the connection's end. */
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
   private final Channel channel;
+  private final BooleanSupplier draining;
   private final Supplier<@Nullable CpuBudget> budgetSupplier;
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private long usedNanos;
@@ -36,8 +41,13 @@ public final class InputThrottle {
   private long startCpuNanos = NOT_MEASURED;
   private boolean paused;
 
-  /** {@code budgetSupplier} returns null while the connection's work is not limited. */
-  InputThrottle(Channel channel, Supplier<@Nullable CpuBudget> budgetSupplier) {
+  /**
+   * {@code budgetSupplier} returns null while the connection's work is not limited. Nothing pauses
+   * while {@code draining} is true.
+   */
+  InputThrottle(
+      Channel channel, Supplier<@Nullable CpuBudget> budgetSupplier, BooleanSupplier draining) {
+    this.draining = draining;
     this.channel = channel;
     this.budgetSupplier = budgetSupplier;
   }
@@ -98,7 +108,7 @@ public final class InputThrottle {
   void addDelay(long addedNanos, long nowNanos) {
     long delayNanos = Math.max(0, resumeNanos - nowNanos) + addedNanos;
     resumeNanos = nowNanos + Math.min(delayNanos, MAX_PAUSE_NANOS);
-    if (delayNanos >= MIN_PAUSE_NANOS && !paused) {
+    if (delayNanos >= MIN_PAUSE_NANOS && !paused && !draining.getAsBoolean()) {
       paused = true;
       boolean autoRead = channel.config().isAutoRead();
       // Only a change to false withdraws a read that a decoder has requested.
@@ -109,13 +119,13 @@ public final class InputThrottle {
 
   private void resumeIfDue(boolean autoRead) {
     long delayNanos = resumeNanos - System.nanoTime();
-    if (delayNanos > 0 && channel.isActive()) {
+    if (delayNanos > 0 && channel.isActive() && !draining.getAsBoolean()) {
       var _ =
           channel
               .eventLoop()
               .schedule(
                   () -> resumeIfDue(autoRead),
-                  Math.min(delayNanos, TimeUnit.SECONDS.toNanos(1)),
+                  Math.min(delayNanos, CHECK_INTERVAL_NANOS),
                   TimeUnit.NANOSECONDS);
       return;
     }
