@@ -170,7 +170,7 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   @Override
   public boolean isSnapshotOverdue() {
-    return store.getAccount().isSnapshotOverdue();
+    return store.getEvictedChanges().isSnapshotOverdue();
   }
 
   @Override

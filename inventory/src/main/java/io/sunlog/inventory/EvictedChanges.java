@@ -20,6 +20,11 @@ final class EvictedChanges {
   /** An {@link EventPart} and its range. An unsaved one may replace one that is still listed. */
   private static final int PART_BYTES = 96;
 
+  /** Entries wait for a snapshot while the spilled parts exceed this part of the disk budget. */
+  private static final int SPILL_BUDGET_DIVISOR = 8;
+
+  private static final long MIN_SPILL_LIMIT_BYTES = 1 << 20;
+
   /** The {@link EventStore}, whose lock guards the slots and {@link #unspilledSlots}. */
   private final Object storeLock;
 
@@ -32,6 +37,7 @@ final class EvictedChanges {
 
   private volatile @Nullable SpillSpace space;
   private volatile boolean spilling;
+  private volatile long spillLimitBytes = Long.MAX_VALUE;
 
   EvictedChanges(Object storeLock, HeapAccount account, OpenCaptures captures) {
     this.storeLock = storeLock;
@@ -44,6 +50,14 @@ final class EvictedChanges {
     spilling = true;
   }
 
+  /** {@code budgetBytes} is 0 if the volumes' sizes are unknown. */
+  void setDiskBudget(long budgetBytes) {
+    spillLimitBytes =
+        budgetBytes == 0
+            ? Long.MAX_VALUE
+            : Math.max(MIN_SPILL_LIMIT_BYTES, budgetBytes / SPILL_BUDGET_DIVISOR);
+  }
+
   long getSpilledBytes() {
     SpillSpace present = space;
     return present == null ? 0 : present.getFileBytes();
@@ -54,8 +68,12 @@ final class EvictedChanges {
   }
 
   boolean needsSnapshot() {
-    SpillSpace present = space;
-    return account.needsSnapshot() || (present != null && present.hasParts());
+    return account.needsSnapshot() || getSpilledPartBytes() > 0;
+  }
+
+  /** The volume has no room for a spill of the whole state beside the snapshot that stores it. */
+  boolean isSnapshotOverdue() {
+    return account.isSnapshotOverdue() || getSpilledPartBytes() > spillLimitBytes;
   }
 
   /** Counts the present image of the evicted or deleted {@code slot}. It needs the store's lock. */
@@ -143,6 +161,11 @@ final class EvictedChanges {
         written.forEach(target::releasePart);
       }
     }
+  }
+
+  private long getSpilledPartBytes() {
+    SpillSpace present = space;
+    return present == null ? 0 : present.getPartBytes();
   }
 
   private void releaseParts(EventSlot slot) {

@@ -186,6 +186,7 @@ public final class Inventory implements StateMachine {
   @Override
   public void setDiskBudget(long budgetBytes) {
     diskBudgetBytes = budgetBytes;
+    events.getEvictedChanges().setDiskBudget(budgetBytes);
   }
 
   @Override

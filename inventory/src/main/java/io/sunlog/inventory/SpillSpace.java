@@ -38,7 +38,7 @@ final class SpillSpace {
     private SpilledPart(byte[] bytes) {
       length = bytes.length;
       crc = computeCrc(bytes);
-      runs = allocateBlocks(Math.ceilDiv(length, BLOCK_BYTES));
+      runs = allocateBlocks(length);
     }
 
     /** Throws {@link IOException} if another load or a snapshot has made this part obsolete. */
@@ -86,7 +86,7 @@ final class SpillSpace {
   /** No block before this one is free. */
   private int firstFreeBlock;
 
-  private volatile int partCount;
+  private volatile long partBytes;
   private volatile long fileBytes;
 
   SpillSpace(SpillFile file, OpenCaptures captures) {
@@ -94,9 +94,9 @@ final class SpillSpace {
     this.captures = captures;
   }
 
-  /** Returns whether a part has been written and not released. */
-  boolean hasParts() {
-    return partCount > 0;
+  /** Returns the size of the parts that have been written and not released. */
+  long getPartBytes() {
+    return partBytes;
   }
 
   long getFileBytes() {
@@ -120,7 +120,7 @@ final class SpillSpace {
 
   /** Notes that the present state no longer has {@code part}. It does no I/O. */
   synchronized void releasePart(SpilledPart part) {
-    partCount--;
+    partBytes -= part.length;
     part.lastCaptureNumber = captures.getLastNumber();
     if (!freeUnlessCaptured(part)) {
       capturedParts.add(part);
@@ -157,11 +157,11 @@ final class SpillSpace {
     return true;
   }
 
-  /** Takes the lowest {@code blockCount} free blocks. */
-  private synchronized int[] allocateBlocks(int blockCount) {
-    partCount++;
+  /** Takes the lowest free blocks for a part of {@code length} bytes. */
+  private synchronized int[] allocateBlocks(int length) {
+    partBytes += length;
     IntStream.Builder runs = IntStream.builder();
-    for (int remaining = blockCount; remaining > 0; ) {
+    for (int remaining = Math.ceilDiv(length, BLOCK_BYTES); remaining > 0; ) {
       int first = usedBlocks.nextClearBit(firstFreeBlock);
       int nextUsed = usedBlocks.nextSetBit(first);
       int end = Math.min(first + remaining, nextUsed < 0 ? Integer.MAX_VALUE : nextUsed);

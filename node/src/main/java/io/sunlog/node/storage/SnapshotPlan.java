@@ -85,7 +85,10 @@ final class SnapshotPlan {
     return files;
   }
 
-  /** Returns how much of the moved ranges to copy. Later snapshots copy the rest. */
+  /**
+   * Returns how much of the moved ranges to copy, in addition to the size of the new parts. Later
+   * snapshots copy the rest.
+   */
   long getCopyBudgetBytes() {
     return Math.max(MIN_COPY_BUDGET_BYTES, sharedBytes / COPY_BUDGET_DIVISOR);
   }

@@ -130,7 +130,11 @@ final class StoredParts {
         long offset = data.getContentBytes();
         piece.part.writeTo(output);
         long length = data.getContentBytes() - offset;
-        newBytes += extent == null ? length : 0;
+        if (extent == null) {
+          newBytes += length;
+          // The files stay bounded only if copying keeps pace with the replacement of their parts.
+          copyBudgetBytes += length;
+        }
         extent = new Extent(fileNumber, offset, length);
       }
       if (extent.length() > 0) {

@@ -62,6 +62,12 @@ final class PagedExecution {
     applyEntry(LogEntry.create(1, 1, 0, version), version);
   }
 
+  void setDiskBudget(long budgetBytes) {
+    state
+        .getExecutionState()
+        .applyBudget(new Payload.MemoryBudget(0, 1 << 30, 1 << 20, budgetBytes));
+  }
+
   /** Gives {@code command} a new sequence. The session keeps all results. */
   Payload.ClientCommand createWrite(Command command) {
     return new Payload.ClientCommand(

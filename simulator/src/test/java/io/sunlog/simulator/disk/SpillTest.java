@@ -10,16 +10,19 @@ import io.sunlog.inventory.Section;
 import io.sunlog.statemachine.PagedSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The changed parts of evicted events move to a file once they exceed their share of the heap. */
 class SpillTest {
   private static final long LIMIT_BYTES = 400_000;
+  private static final long DISK_BUDGET_BYTES = 9 << 20;
   private static final int EVENT_COUNT = 60;
   private static final String SPILL_FILE = "snapshot-spill-1.tmp";
 
@@ -90,6 +93,38 @@ class SpillTest {
     assertThat(execution.disk.listFiles()).doesNotContain(SPILL_FILE);
   }
 
+  /** CRASH-480: entries kept spilling during a snapshot, until the volume was full. */
+  @Test
+  void entriesWaitForASnapshotWhileTheSpillExceedsItsShareOfTheVolume() throws IOException {
+    execution.setDiskBudget(DISK_BUDGET_BYTES);
+    reference.setDiskBudget(DISK_BUDGET_BYTES);
+    moveSeat(1);
+    assertThat(execution.pager.isSnapshotOverdue()).isFalse();
+
+    applyCommands(createBlocks());
+
+    assertThat(execution.pager.isSnapshotOverdue()).isTrue();
+    assertThat(execution.pager.needsSnapshot()).isTrue();
+    execution.saveSnapshot();
+    assertThat(execution.pager.isSnapshotOverdue()).isFalse();
+    assertSameState();
+  }
+
+  /** No snapshot can be captured within an entry, so nothing limits what that spills. */
+  @Test
+  @ExpectedToFail(value = "CRASH-480", withExceptions = AssertionError.class)
+  void oneEntrySpillsNoMoreThanItsShareOfTheVolume() throws IOException {
+    moveSeat(1);
+    execution.saveSnapshot();
+    execution.setDiskBudget(DISK_BUDGET_BYTES);
+
+    List<Command> commands = new ArrayList<>(createBlocks());
+    commands.addAll(createMoves(2));
+    applyCommands(commands);
+
+    assertThat(execution.pager.getSpilledBytes()).isLessThan(DISK_BUDGET_BYTES / 8);
+  }
+
   @Test
   void corruptSpillIsNeitherLoadedNorSaved() throws IOException {
     moveSeat(1);
@@ -102,11 +137,19 @@ class SpillTest {
   }
 
   private void moveSeat(int seat) throws IOException {
+    applyCommands(createMoves(seat));
+  }
+
+  private static List<Command.SetChannel> createMoves(int seat) {
     SeatSet seats = new SeatSet.Interval(seat, 1);
-    applyCommands(
-        listEventIds().stream()
-            .map(id -> new Command.SetChannel(id, "presale", seats, "", null, null))
-            .toList());
+    return listEventIds().stream()
+        .map(id -> new Command.SetChannel(id, "presale", seats, "", null, null))
+        .toList();
+  }
+
+  private static List<Command.SetBlocked> createBlocks() {
+    SeatSet seats = new SeatSet.Interval(0, 100_000);
+    return listEventIds().stream().map(id -> new Command.SetBlocked(id, true, seats, "")).toList();
   }
 
   private void applyCommands(List<? extends Command> commands) throws IOException {
