@@ -44,6 +44,7 @@ An entry describes the code of its own time, and a later one can replace its des
 - [The transport's bytes and CPU time](transport-cost.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why the main job's CPU time rose by a quarter](cpu-after-grants.md)
+- [The main job after the fixes since 0.1.0](main-job-after-the-fixes-since-0-1-0.md)
 
 ## Replication and execution
 
@@ -111,6 +112,13 @@ Bugs:
 - [HANG-60: stalls of under a second delay an election](hang-60-short-stalls-delay-election.md)
 - [HANG-64: one gateway misses the 10 s bound after a late election](hang-64-gateway-misses-bound-after-late-election.md)
 - [HANG-86: one write misses the 10 s bound after a late election (the open remainder of HANG-64)](hang-86-write-is-dropped-after-late-election.md)
+- [HANG-361: a restarted voter waited without end for a holder behind a black hole](hang-361-holder-behind-a-black-hole.md)
+- [HANG-362: one needed voter with a slow disk made elections fail](hang-362-slow-voter.md)
+- [HANG-363: a leader resigned although nobody could be elected](hang-363-resignation-without-a-successor.md)
+- [HANG-374: a restart of all replicas at the peak stops writes for over 10 s](hang-374-restart-of-all-at-the-peak.md)
+- [HANG-376: a restarted voter waits for a slow holder (open)](hang-376-restarted-voter-waits.md)
+- [HANG-377: six slow disks stop the commits of a healthy quorum (partly fixed)](hang-377-slow-witnesses.md)
+- [HANG-445: two replicas that cannot replicate took turns as leader, without end](hang-445-leaders-that-cannot-replicate-take-turns.md)
 
 ## Reads, grants and clocks
 
@@ -144,6 +152,13 @@ Bugs:
 - [WRONG-23: a hold expires early after a peer connection times out](wrong-23-time-counted-twice.md)
 - [WRONG-33: a ticket is dated too early](wrong-33-queue-counted-twice.md)
 - [WRONG-65: a stalling link hides the only correct clock](wrong-65-stalled-link-hides-fast-clocks.md)
+- [OTHER-384: sales open ever later while the leader is cut from five peers](other-384-old-clock-readings-delay-sales.md)
+- [OTHER-392: late openings and expiries, a slow upgrade, and an evicted announcement](other-392-late-openings-and-expiries.md)
+- [OTHER-401: a leader with a fast oscillator opens sales early](other-401-fast-oscillator-opens-sales-early.md)
+- [OTHER-448: a replica adopted the unknown log time](other-448-unknown-log-time-adopted.md)
+- [WRONG-322: an empty replacement released a grant whose witnesses still answered](wrong-322-replacement-releases-grant.md)
+- [WRONG-400: after an outage, one follower's fast clock ended holds early](wrong-400-a-followers-fast-clock-ends-holds.md)
+- [WRONG-491: a fast follower's gain in a partition ends a hold early (open)](wrong-491-a-partitioned-followers-gain-is-adopted.md)
 
 ## Gateways, admission and overload
 
@@ -172,6 +187,26 @@ Bugs:
 - [HANG-80: a gateway keeps a proxy that reports the timeouts itself](hang-80-proxy-timeout-is-not-recorded.md)
 - [HANG-95: a gateway keeps a proxy that refuses all its requests](hang-95-gateway-keeps-refusing-proxy.md)
 - [HANG-103: answered reads keep a gateway at a proxy that refuses its writes](hang-103-reads-keep-refusing-proxy.md)
+- [CPU budgets for callers without a token or with a rate limit](cpu-budgets-at-the-edge.md)
+- [HANG-360: a replica accepted one connection in each poll](hang-360-one-accept-per-poll.md)
+- [HANG-366: a gateway's streams needed the feed's oldest record](hang-366-barrier-reads-oldest-record.md)
+- [HANG-367: writes that wait for a grant make a replica refuse other events' requests](hang-367-waiting-writes-shed-other-events.md)
+- [HANG-368: a gateway keeps a broken route, and finds none of two hops](hang-368-gateway-keeps-a-broken-route.md)
+- [HANG-371: a gateway that could not verify the replicas answered `invalid`](hang-371-gateway-passes-on-untrusted-certificate.md)
+- [HANG-375: costly commands without an estimate stop writes for minutes](hang-375-costly-commands-without-an-estimate.md)
+- [HANG-378: 100,000 watchers delay the sale, and overload misses its targets](hang-378-watchers-delay-the-sale.md)
+- [HANG-421: a running gateway ignored the addresses of moved replicas](hang-421-gateway-ignores-moved-replicas.md)
+- [HANG-455: a gateway's burst of seat streams times out as a whole](hang-455-gateway-opens-all-streams-at-once.md)
+- [OTHER-381: a caller that left failed other callers' `GetEvent`](other-381-leaving-caller-fails-shared-read.md)
+- [OTHER-412: a draining gateway failed requests that it had accepted](other-412-gateway-drain-ends-early.md)
+- [OTHER-487: a drain drops the requests of paused connections](other-487-drain-drops-paused-requests.md)
+- [SECURITY-340: four connections without a token stopped a replica's sales](security-340-flood-without-a-token.md)
+- [SECURITY-341: the reads of cancelled seat streams filled the heap](security-341-cancelled-streams-keep-reading.md)
+- [SECURITY-342: one small read ended a gateway's shared upstream stream](security-342-one-read-ends-shared-stream.md)
+- [SECURITY-343: stalled HTTPS watchers exhausted direct memory](security-343-snapshots-wait-in-tls-handler.md)
+- [SECURITY-344: costly requests counted like cheap ones](security-344-work-before-the-charge.md)
+- [WRONG-320: a gateway ran an acknowledged change again](wrong-320-gateway-repeats-change.md)
+- [WRONG-321: a gateway reported a change or a recovery that took effect as failed](wrong-321-gateway-reports-success-as-failure.md)
 
 ## The controller and settings
 
@@ -212,6 +247,7 @@ Bugs:
 - [WRONG-71: a directory that is renamed back after a pin loses to the pin (open)](wrong-71-renamed-back-directory-loses-to-pin.md)
 - [WRONG-72: over a long round trip, a pin lost to a slightly earlier edit](wrong-72-pin-loses-to-earlier-distant-edit.md)
 - [WRONG-73: an ambiguous file date keeps a pin from a replica](wrong-73-ambiguous-date-withholds-value.md)
+- [OTHER-383: the controller does not see a sale whose replicas proxy](other-383-controller-misses-a-proxied-sale.md)
 
 ## Storage and snapshots
 
@@ -234,6 +270,22 @@ Bugs:
 - [OTHER-11: the inspection did not verify every file](other-11-inspection-skips-files.md)
 - [OTHER-30: a valid backup was refused if the restore closed its stream](other-30-restore-closes-its-stream.md)
 - [OTHER-50: a power loss corrupts `identity`](other-50-torn-identity-version.md)
+- [CRASH-350: resent writes load their events and evict none](crash-350-resent-writes-evict-nothing.md)
+- [CRASH-351: the changed parts of evicted events have no bound](crash-351-unsaved-parts-without-a-bound.md)
+- [CRASH-352: the default shares exceeded the volume](crash-352-shares-exceed-the-volume.md)
+- [CRASH-353: writes that pass the budget](crash-353-growth-past-the-budget.md)
+- [CRASH-354: concurrent reads of large events on disk end a replica](crash-354-loads-admitted-by-number.md)
+- [CRASH-355: the kept results of a larger heap](crash-355-sessions-of-a-larger-heap.md)
+- [CRASH-357: no peer stored the damaged event's version](crash-357-damaged-event-of-another-version.md)
+- [CRASH-480: a spill filled the volume](crash-480-spill-fills-the-volume.md)
+- [CRASH-481: snapshots replaced bytes faster than they copied](crash-481-copying-fell-behind.md)
+- [HANG-364: a repair was saved only after a new entry](hang-364-repair-was-not-saved.md)
+- [HANG-365: a long load counts as a stalled disk](hang-365-load-counts-as-a-stall.md)
+- [HANG-370: at the working set's budget, `ListBuyerOrders` times out beside any writes](hang-370-query-loses-its-events.md)
+- [HANG-373: writes to events on disk delay every other write](hang-373-cold-writes-delay-a-sale.md)
+- [One account of the state's heap](heap-account.md)
+- [OTHER-385: the buyers' order index never shrank](other-385-order-index.md)
+- [One sum for the volume](volume-budget.md)
 
 ## Rollbacks, lost disks and identity
 
@@ -292,6 +344,15 @@ Bugs:
 - [WRONG-55: a directory of another formation rejoined](wrong-55-directory-of-another-formation.md)
 - [WRONG-61: a snapshot offer committed a reverted leader's forked entries](wrong-61-snapshot-offer-commits-fork.md)
 - [WRONG-67: a snapshot install kept the quorums of a forked log](wrong-67-install-keeps-forked-quorums.md)
+- [CRASH-358: an intact leader stopped as reverted](crash-358-intact-leader-stops-as-reverted.md)
+- [CRASH-447: a repeated bootstrap stopped a learner as fenced](crash-447-repeated-bootstrap-fences-learner.md)
+- [LOSS-301: `strict_restart` trusted a watermark that was rolled back too](loss-301-strict-restart-trusts-a-rolled-back-watermark.md)
+- [LOSS-302: a clone replaced the original's watermark](loss-302-clone-replaces-the-watermark.md)
+- [LOSS-303: a rollback without a reboot found no watermark](loss-303-watermark-evicted-or-ignored.md)
+- [LOSS-312: the deletion of the delivered permit was not durable](loss-312-permit-deletion-not-synced.md)
+- [LOSS-313: a copied state voted for its source](loss-313-a-copied-state-votes.md)
+- [OTHER-393: a flagged original, a damaged header, and clients that stop](other-393-clones-headers-and-old-clients.md)
+- [OTHER-402: a write that was answered `session_expired` ran later](other-402-an-expired-id-runs-later.md)
 
 ## Backup, restore and recovery
 
@@ -335,6 +396,26 @@ Bugs:
 - [WRONG-40: the dry run of a recovery named an empty disk as the best survivor](wrong-40-dry-run-names-empty-disk.md)
 - [WRONG-42: a lost leader's slow wall clock moved the next recovery into the future](wrong-42-slow-leader-clock-moves-recovery.md)
 - [WRONG-56: a recovery took a new formation id, and fenced nothing](wrong-56-recovery-changes-formation-id.md)
+- [The archive trusts neither names nor clocks](archive-trusts-nothing.md)
+- [CRASH-356: a backup kept every snapshot file](crash-356-backup-pinned-all-files.md)
+- [HANG-369: a stalled HTTPS upload stopped the archive](hang-369-archive-stalled-upload.md)
+- [LOSS-304: an emptied archive reported health](loss-304-archive-target-emptied.md)
+- [LOSS-305: bases shared a corrupt or expired chunk](loss-305-archive-shared-damaged-chunk.md)
+- [LOSS-306: the writer continued into another restore's history](loss-306-archive-other-history.md)
+- [LOSS-307: pruning wrote headers that no reader accepted](loss-307-archive-malformed-headers.md)
+- [LOSS-308: a wrong clock shortened or ended pruning](loss-308-archive-pruning-by-wall-clock.md)
+- [LOSS-309: pruning deleted the base that a recovery's writes needed](loss-309-archive-pruning-before-fork.md)
+- [LOSS-310: an error document with the status 200 counted as stored](loss-310-archive-error-in-200.md)
+- [LOSS-311: two restored backups formed one cluster](loss-311-two-restores-form-one-cluster.md)
+- [OTHER-264: a restore's results were dropped together](other-264-restored-results.md)
+- [OTHER-387: the region, the checksum and the versions of `head`](other-387-archive-s3-details.md)
+- [OTHER-388: `--verify` and `--to-time` refused what was intact](other-388-archive-false-refusals.md)
+- [OTHER-440: a backup failed while the archive wrote a base](other-440-backup-beside-base.md)
+- [OTHER-475: the archive's writer waited for ever for a replaced cluster](other-475-writer-waits-for-replaced-cluster.md)
+- [OTHER-476: `--to-time` failed for every time after an emptied target](other-476-search-ends-in-lost-segments.md)
+- [WRONG-327: one future wall time cut every later `--to-time` short](wrong-327-archive-future-wall-time.md)
+- [WRONG-333: data of another program was accepted](wrong-333-unnamed-programs-share-data.md)
+- [WRONG-479: `--to-time` restored later sales after clocks stepped back](wrong-479-checkpoints-step-back.md)
 
 ## The change feed
 
@@ -377,6 +458,10 @@ Bugs:
 - [OTHER-64: expired records count as damage after a failed write of `retained-index`](other-64-unsaved-retained-index.md)
 - [WRONG-26: intact records stayed out of the feed after read errors](wrong-26-failed-attach-not-retried.md)
 - [WRONG-57: an unreadable feed segment was advertised as stored](wrong-57-unreadable-segment-advertised.md)
+- [HANG-372: HANG-29 is back](hang-372-truncated-feed-waits-for-an-absent-replica.md)
+- [LOSS-262: a restarted leader discarded its intact copy of a feed record](loss-262-former-leader-discards-its-copy.md)
+- [LOSS-422: an upgrade took a missing start of the feed for expired](loss-422-upgrade-counts-a-missing-prefix-as-expired.md)
+- [WRONG-329: after a point-in-time restore, a consumer exports undone sales](wrong-329-feed-gap-hides-a-restore.md)
 
 ## The inventory and manifests
 
@@ -399,6 +484,7 @@ Bugs:
 - [WRONG-21: labels such as B1 escape a manifest's checks](wrong-21-prefixed-labels.md)
 - [WRONG-22: ditto marks remove rows from a manifest](wrong-22-ditto-marks.md)
 - [WRONG-59: manifests load wrong seats with exit code 0](wrong-59-manifest-headers-quotes-subtotals.md)
+- [WRONG-328: a manifest loads seat numbers as counts, and a range as one seat](wrong-328-manifest-counts-and-ranges.md)
 
 ## Interfaces, clients and examples
 
@@ -442,6 +528,24 @@ Bugs:
 - [WRONG-39: after a rollback by restore, the checkout keeps a lost order's charge](wrong-39-checkout-keeps-charge-after-rollback.md)
 - [WRONG-58: a checkout that is rerun in another locale refunds a valid order](wrong-58-checkout-locale-changes-buyer.md)
 - [WRONG-70: the checkouts refund a replacement that other replicas retain](wrong-70-checkout-trusts-one-compaction.md)
+- [Which cluster a client uses](cluster-identity-in-clients.md)
+- [HANG-415: moves between channels kept a large event's seat stream from loading](hang-415-channel-moves-restart-reads.md)
+- [HANG-478: running clients did not follow a return or a rollback](hang-478-client-stays-with-former-cluster.md)
+- [OTHER-380: gRPC seat streams were dropped every 6 s, and a gateway's heartbeats were late](other-380-seat-stream-dropped-every-6-s.md)
+- [OTHER-382: `setReadSharingEnabled(false)` shared more reads](other-382-disabled-sharing-shares-more.md)
+- [OTHER-477: a web page could not name its cluster](other-477-cors-refuses-cluster-header.md)
+- [WRONG-323: a gateway used another cluster at a reused address](wrong-323-another-cluster-at-reused-address.md)
+- [WRONG-324: the TypeScript client answered `invalid` for a write that had taken effect](wrong-324-typescript-invalid-for-repeated-write.md)
+- [WRONG-325: a checkout refunds the charge of transferred tickets](wrong-325-checkout-refunds-transferred-tickets.md)
+- [WRONG-326: the JavaScript checkout never refunds a lost order such as `o8-1`](wrong-326-checkout-order-id-of-a-transaction.md)
+- [WRONG-330: the seat map shows sold seats as free, and no true age](wrong-330-seat-map-of-a-new-event.md)
+- [WRONG-331: the command line omits check-ins and a transfer's order](wrong-331-command-line-omits-tickets.md)
+- [WRONG-332: after a 304, a cache returns an old staleness and clock token](wrong-332-cached-range-has-old-staleness.md)
+- [WRONG-413: the Java client listed another buyer's orders](wrong-413-lookup-matches-another-buyer.md)
+- [WRONG-414: `sunlog log --stream S append TEXT` appends to no stream](wrong-414-options-before-a-subcommand.md)
+- [WRONG-450: a new client without a cluster id trusts the first endpoint that answers](wrong-450-new-client-trusts-first-endpoint.md)
+- [WRONG-485: the warehouse guide's remedy after a recovery skips later sales](wrong-485-warehouse-remedy-skips-a-page.md)
+- [WRONG-486: a buyer keeps a ticket whose charge was refunded](wrong-486-checkout-keeps-a-refunded-ticket.md)
 
 ## Deployment, upgrades, security and monitoring
 
@@ -475,6 +579,10 @@ Bugs:
 - [SECURITY-6: interrupted rotation](security-6-interrupted-rotation.md)
 - [SECURITY-7: incomplete TLS input is outside the memory budget](security-7-incomplete-tls-input.md)
 - [SECURITY-8: a removed token stayed valid while the data disk hung](security-8-stalled-disk-blocks-token-reload.md)
+- [OTHER-386: outages that monitoring misses](other-386-outages-that-monitoring-misses.md)
+- [OTHER-389: the image, the tarball and the npm package lack what they refer to](other-389-packages-lack-files.md)
+- [OTHER-390: the dashboard names the wrong region, and a slash ends the seat map](other-390-dashboard-reason-and-map-addresses.md)
+- [SECURITY-411: the documented rotation left the gateways' token valid](security-411-gateway-token-cannot-be-rotated.md)
 
 ## Test tools
 
@@ -504,6 +612,9 @@ Bugs:
 - [OTHER-12: keep leader names region](other-12-keep-leader-names-region.md)
 - [OTHER-33: a small `-Xmx` kept a local cluster from starting](other-33-small-heap-option-stops-local-cluster.md)
 - [WRONG-64: the simulator's history check reports a correct result (no bug in the product)](wrong-64-history-check-outruns-feed.md)
+- [The simulator excuses only LOSS-12's second](bounding-the-excused-loss.md)
+- [The campaign's profile `outages`](campaign-profile-outages.md)
+- [Scripts for HANG-261 and HANG-263](scripts-for-hang-261-and-263.md)
 
 ## Reviews and independent tests
 
@@ -531,3 +642,8 @@ Bugs:
 - [Review of the tests that the fixes changed](review-of-tests-changed-by-the-fixes.md)
 - [Reviewing the short manual](review-of-the-short-manual.md)
 - [What the code assumes about its libraries and the kernel](library-assumptions.md)
+- [Independent test of the gateways', clients' and archive's fixes](independent-test-of-gateway-and-archive-fixes.md)
+- [An independent test of the edge's guards, the seat streams, and what shops copy](independent-test-of-the-edge-and-the-shops.md)
+- [Independent test of the protocol's fixes since 0.1.0](independent-test-of-the-protocol-fixes.md)
+- [Independent test of the storage fixes](independent-test-of-the-storage-fixes.md)
+- [Review of the fixes of LOSS-301 to 303, 311 and 262](review-of-the-watermark-and-restore-fixes.md)
