@@ -29,3 +29,5 @@ It now flags its disk and discards them as before, but keeps running, and rejoin
 The intact disk is still flagged. Avoiding that needs a comparison with the peer's feed before the replica may vote, which was not built. A start that has already followed a leader without receiving an entry of it still stops, since that leader has counted its log.
 
 **Test:** `MissingDigestTest.intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease`. It erases the digests in transit; no real directory of an earlier release was run.
+
+`MissingDigestTest.intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease` is expected to fail. The two stops that remain have no test.

@@ -22,8 +22,10 @@ Two options were rejected by reasoning:
 ## What remains
 
 If the leader's, the source's and the writer's clocks all step back, that counts as a correction, and `--to-time` goes by the new time. So it does in segments that are already written.
-If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused. Both statements are from reading.
+If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused. Only the step of all three clocks was reproduced; the rest is from reading.
 
 ## Tests
 
 `TimeSearchTest.timesAreExactIfAClockOfTheCheckpointsStepsBackWithTheLeaders`.
+
+`TimeSearchTest.timeBeforeAllClocksStepBackRestoresNoLaterEntry` reproduces the step of all three clocks, and is expected to fail. Segments of 0.1.0 have no test.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The index of a time, while or after a clock was wrong (WRONG-327). */
 @Timeout(120)
@@ -62,6 +63,19 @@ final class TimeSearchTest {
     appendCommands(1, true);
 
     verifyIndexes(indexes);
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-479", withExceptions = AssertionError.class)
+  void timeBeforeAllClocksStepBackRestoresNoLaterEntry() throws Exception {
+    appendCommands(4, true);
+    var expected = appendCommands(1, true).entrySet().iterator().next();
+    setErrors(-3_600_000, true);
+    appendCommands(5, true);
+    setErrors(0, true);
+    appendCommands(6, true);
+
+    assertThat(run.openReader().findIndex(expected.getKey())).isEqualTo(expected.getValue());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The writes that add most to the modelled size stay within the figure of
@@ -115,6 +116,28 @@ final class BudgetOvershootTest {
     driver.setMemoryBudget(0);
     assertThat(updateEvent(2000L, "other")).isEqualTo(new Result.Done());
     assertThat(updateEvent(SaleTimes.NO_TIME, "")).isEqualTo(new Result.Done());
+  }
+
+  /** The manual does not list refunds among the operations that the budget rejects. */
+  @Test
+  @ExpectedToFail(value = "OTHER-391", withExceptions = AssertionError.class)
+  void transactionOfRefundsCommitsAtTheBudget() {
+    driver.enableVersion(4);
+    List<Command.EventCommand> refunds = new ArrayList<>();
+    for (String eventId : List.of("e0", "e1")) {
+      driver.applyCommand(
+          new Command.CreateEvent(eventId, List.of(new Section("a", 1, 0)), 0, true));
+      var seats = new SeatSelection.Named(new int[] {0});
+      var order =
+          (Result.Sold) driver.applyCommand(new Command.CreateOrder(eventId, "ada", seats, ""));
+      refunds.add(new Command.RefundOrder(eventId, "ada", order.orderId()));
+    }
+    driver.setMemoryBudget(driver.machine.getModelledBytes());
+    driver.machine.setDiskBudget(Long.MAX_VALUE);
+
+    Result result = driver.applyCommand(new Command.Transaction(refunds));
+
+    assertThat(result).isInstanceOf(Result.Committed.class);
   }
 
   private Result updateEvent(Long closesAtMillis, String group) {

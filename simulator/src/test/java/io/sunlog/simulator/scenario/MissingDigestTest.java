@@ -20,6 +20,7 @@ import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader restarts without its last commit index, and seoul-1 has a snapshot after that. */
 class MissingDigestTest extends Scenario {
@@ -62,6 +63,26 @@ class MissingDigestTest extends Scenario {
   /** Such a snapshot's digest is 0, which cannot confirm the leader's last entry. */
   @Test
   void intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease() {
+    restartLeaderBesideSnapshotWithoutDigest();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(TOKYO_1);
+    healAndCheckHistory();
+    assertThat(getReporters(REJOINED)).containsExactly(TOKYO_1);
+    assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "CRASH-358", withExceptions = AssertionError.class)
+  void intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease() {
+    restartLeaderBesideSnapshotWithoutDigest();
+
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getReporters(DISK_FLAGGED)).isEmpty();
+  }
+
+  private void restartLeaderBesideSnapshotWithoutDigest() {
     killLeaderAfterSnapshot(() -> getReplica(SEOUL).hangDiskQueue(DiskRequest.Queue.LOG));
     getReplica(SEOUL).repairDiskSpeed();
     network.rewriteMessagesFrom(ReplicaSets.of(SEOUL), MissingDigestTest::eraseDigests);
@@ -69,12 +90,6 @@ class MissingDigestTest extends Scenario {
     getReplica(TOKYO_1).corruptDisk(_ -> {});
 
     applyToReplicas(SimulatedReplica::startProcess, TOKYO_1, SEOUL);
-
-    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
-    assertThat(getReporters(DISK_FLAGGED)).containsExactly(TOKYO_1);
-    healAndCheckHistory();
-    assertThat(getReporters(REJOINED)).containsExactly(TOKYO_1);
-    assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
   }
 
   private static Message eraseDigests(Message message) {
