@@ -22,6 +22,8 @@ import io.sunlog.inventory.Rejection;
 import io.sunlog.inventory.Result;
 import io.sunlog.inventory.ResultCodec;
 import io.sunlog.inventory.SaleTimes;
+import io.sunlog.inventory.SeatPlan;
+import io.sunlog.inventory.Section;
 import io.sunlog.node.FeedPage;
 import io.sunlog.server.stream.StreamHub;
 import java.nio.charset.StandardCharsets;
@@ -123,8 +125,10 @@ class SeatLoadTest {
     assertThat(takeResponse().getSeatUpdate().getStates()).hasSize(seatCount);
 
     answersReads = false;
+    SeatPlan added = new SeatPlan(List.of(new Section("balcony", 10, 0)), List.of());
     seatCount += 10;
-    appendEntry(new Command.DeleteEvent("gala", true), new Result.Done());
+    appendEntry(
+        new Command.AddSections("gala", added), new Result.SectionsAdded(seatCount - 10, 10));
     serveUntil(() -> countPendingSeats() > seatCount);
     answersReads = true;
 
