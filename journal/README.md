@@ -583,6 +583,7 @@ Bugs:
 - [OTHER-389: the image, the tarball and the npm package lack what they refer to](other-389-packages-lack-files.md)
 - [OTHER-390: the dashboard names the wrong region, and a slash ends the seat map](other-390-dashboard-reason-and-map-addresses.md)
 - [SECURITY-411: the documented rotation left the gateways' token valid](security-411-gateway-token-cannot-be-rotated.md)
+- [OTHER-391: the manual contradicts itself](other-391-manual-overstates-promises.md)
 
 ## Test tools
 
