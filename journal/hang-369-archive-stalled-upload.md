@@ -16,6 +16,13 @@ An upload runs on a virtual thread, whose interrupt closes its socket. The attem
 
 Two options were rejected by reading. `SO_LINGER` needs an own connection factory, which loses the SDK's proxy settings. Another HTTP client adds jars.
 
+## A stack overflow in the JDK
+
+The test failed in one of three full builds, with a `StackOverflowError` that would have ended the writer. After the interrupt, `Socket`'s output stream closes the TLS socket, which writes `close_notify`.
+If the send buffer has no room even for that, the write is interrupted too and closes the socket again, without end. Each frame closes the descriptor as it unwinds.
+
+The store now takes that error for a stalled attempt, and repeats the upload twice. This works around the defect. A TLS socket layered on a plain one would avoid it, as the interrupt would close only the plain socket, but needs the connection factory that was rejected above.
+
 ## Tests
 
 `S3UploadTest.uploadThatTheServerStopsReadingIsRepeated`. `stalled_tls_upload.py` passes.

@@ -35,6 +35,7 @@ public final class S3Store implements ObjectStore {
   private static final Pattern URL_PATTERN =
       Pattern.compile("s3://([A-Za-z0-9._-]{3,255})((?:/[^/]+)*)/?");
 
+  private static final int MAX_OVERFLOW_RETRIES = 2;
   private static final int PRECONDITION_FAILED = 412;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
@@ -181,6 +182,11 @@ public final class S3Store implements ObjectStore {
    * TLS write, whose lock the close needs, but a virtual thread's interrupt closes its socket.
    */
   private boolean writeObject(String key, byte[] content, boolean replaces) throws IOException {
+    return writeObject(key, content, replaces, MAX_OVERFLOW_RETRIES);
+  }
+
+  private boolean writeObject(String key, byte[] content, boolean replaces, int remainingRetries)
+      throws IOException {
     FutureTask<Boolean> upload = new FutureTask<>(() -> putObject(key, content, replaces));
     Thread.ofVirtual().name("sunlog-archive-upload").start(upload);
     try {
@@ -189,7 +195,15 @@ public final class S3Store implements ObjectStore {
       if (e.getCause() instanceof IOException failure) {
         throw failure;
       }
-      throw new IllegalStateException(e.getCause());
+      // The JDK's close after that interrupt sends a TLS alert, and calls itself again if the send
+      // buffer has no room for it. The socket ends up closed, but the SDK does not retry an Error.
+      if (!(e.getCause() instanceof StackOverflowError)) {
+        throw new IllegalStateException(e.getCause());
+      }
+      if (remainingRetries == 0) {
+        throw new IOException("the upload of " + getLocation(key) + " has stalled repeatedly");
+      }
+      return writeObject(key, content, replaces, remainingRetries - 1);
     } catch (InterruptedException e) {
       upload.cancel(/* mayInterruptIfRunning= */ true);
       Thread.currentThread().interrupt();
