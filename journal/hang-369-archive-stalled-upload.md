@@ -26,3 +26,4 @@ The store now takes that error for a stalled attempt, and repeats the upload twi
 ## Tests
 
 `S3UploadTest.uploadThatTheServerStopsReadingIsRepeated`. `stalled_tls_upload.py` passes.
+The overflow did not recur in 120 further runs of that test, so `uploadThatOverflowsTheStackIsRepeated` injects the error.

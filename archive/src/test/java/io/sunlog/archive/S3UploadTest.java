@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
 /** Uploads to an HTTPS server on loopback. */
@@ -79,6 +83,30 @@ final class S3UploadTest {
     assertThat(requests).hasSizeGreaterThan(1);
   }
 
+  /** The JDK's close of a stalled TLS socket can overflow the stack. */
+  @Test
+  void uploadThatOverflowsTheStackIsRepeated() throws IOException {
+    AtomicInteger remainingOverflows = new AtomicInteger(2);
+    ExecutionInterceptor fault =
+        new ExecutionInterceptor() {
+          @Override
+          public void beforeTransmission(
+              Context.BeforeTransmission context, ExecutionAttributes attributes) {
+            if (remainingOverflows.getAndDecrement() > 0) {
+              throw new StackOverflowError();
+            }
+          }
+        };
+    try (ObjectStore store = openStore(fault)) {
+      assertThat(store.createObject("feed/1", new byte[1])).isTrue();
+
+      remainingOverflows.set(3);
+      assertThatThrownBy(() -> store.createObject("feed/2", new byte[1]))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("has stalled repeatedly");
+    }
+  }
+
   /** LOSS-310. */
   @Test
   void status200WithoutAnEtagIsAFailureUnlessTheObjectIsStored() throws IOException {
@@ -108,7 +136,7 @@ final class S3UploadTest {
     assertThat(requests.getLast().getFirst("Authorization")).contains("/eu-west-3/s3/");
   }
 
-  private ObjectStore openStore() throws IOException {
+  private ObjectStore openStore(ExecutionInterceptor... interceptors) throws IOException {
     return new S3Store(
         "s3://sales",
         S3Store.createClientBuilder(
@@ -117,7 +145,11 @@ final class S3UploadTest {
                 UrlConnectionHttpClient.builder()
                     .tlsTrustManagersProvider(
                         () -> new TrustManager[] {certificate.toTrustManager()}))
-            .overrideConfiguration(options -> options.apiCallAttemptTimeout(Duration.ofSeconds(5)))
+            .overrideConfiguration(
+                options ->
+                    options
+                        .apiCallAttemptTimeout(Duration.ofSeconds(5))
+                        .executionInterceptors(List.of(interceptors)))
             .credentialsProvider(
                 StaticCredentialsProvider.create(AwsBasicCredentials.create("a", "b"))));
   }
