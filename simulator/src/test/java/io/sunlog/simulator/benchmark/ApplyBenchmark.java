@@ -4,16 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import io.sunlog.core.execution.machine.ExecutionState;
 import io.sunlog.core.execution.machine.ExecutionTimer;
-import io.sunlog.core.execution.session.SessionTable;
+import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.model.log.CommandCursor;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.memory.HeapShares;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.inventory.InventoryFactory;
 import io.sunlog.inventory.QueryCodec;
+import io.sunlog.server.HeapManager;
+import io.sunlog.statemachine.PagedSnapshot;
+import io.sunlog.statemachine.PagedStateMachineFactory;
 import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
+import io.sunlog.statemachine.StoredBytes;
 import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +31,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -31,7 +39,7 @@ import java.util.zip.CheckedOutputStream;
  * Measures a replica's execution of {@link SurgeTraffic}. Arguments: variant, seconds of log time,
  * seed, and the milliseconds for which a write is pending, or 0 for no queries. Before each entry
  * it reads 4 MiB of other memory, as the other threads of a busy machine would. It prints checksums
- * of all outputs, so that two builds can be compared. docs/reference/inventory.md has the command.
+ * of all outputs, so that two builds can be compared. journal/apply.md has the command.
  */
 public final class ApplyBenchmark {
   private static final int QUERIES_PER_ENTRY = 400;
@@ -39,9 +47,37 @@ public final class ApplyBenchmark {
   private static final int EXPIRY_INTERVAL_ENTRIES = 50;
   private static final int EVICTED_LONGS_PER_ENTRY = (4 << 20) / Long.BYTES;
 
+  private static final long HEAP_BYTES = 5L << 30;
+
+  /** Gives the replica's state the instance that the benchmark queries. */
+  private record SharedFactory(StateMachine inventory) implements PagedStateMachineFactory {
+    @Override
+    public StateMachine createEmpty() {
+      return inventory;
+    }
+
+    @Override
+    public StateMachine restoreSnapshot(DataInputStream input) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public StateMachine openSnapshot(StoredBytes content) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void verifySnapshot(DataInputStream input) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
   private final StateMachine inventory = new InventoryFactory().createEmpty();
   private final ExecutionState state =
-      new ExecutionState(new SessionTable(Limits.DEFAULT), inventory);
+      new StateLoader(new SharedFactory(inventory), Limits.DEFAULT.withHeapBytes(HEAP_BYTES))
+          .createEmptyState(new Membership(List.of(new Membership.Member("a", "a"))))
+          .getExecutionState();
+  private final ExecutionTimer timer = new ExecutionTimer(System::nanoTime);
   private final PendingCommands pending = inventory.createPendingCommands();
   private final CostTable costs = new CostTable();
   private final CRC32C resultChecksum = new CRC32C();
@@ -52,7 +88,9 @@ public final class ApplyBenchmark {
   private long conflictIdSum;
 
   private ApplyBenchmark() {
-    inventory.enableVersion(2);
+    inventory.enableVersion(inventory.getVersion());
+    state.applyBudget(HeapShares.computeBudget(0, HEAP_BYTES));
+    state.setDefersLoads(true);
   }
 
   public static void main(String[] arguments) {
@@ -60,6 +98,7 @@ public final class ApplyBenchmark {
       throw new IllegalArgumentException(
           "expected the arguments VARIANT SECONDS SEED PENDING_MILLIS, not " + List.of(arguments));
     }
+    HeapManager.start(CompletableFuture.completedFuture(null));
     SurgeTraffic traffic =
         new SurgeTraffic(
             SurgeTraffic.Variant.valueOf(arguments[0]),
@@ -83,9 +122,7 @@ public final class ApplyBenchmark {
           entry.getIndexCount(),
           () ->
               resultChecksum.update(
-                  requireNonNull(
-                          state.applyEntry(
-                              entry, null, new ExecutionTimer(null), Integer.MAX_VALUE))
+                  requireNonNull(state.applyEntry(entry, null, timer, Integer.MAX_VALUE))
                       .results()));
       if (number % EXPIRY_INTERVAL_ENTRIES == 0) {
         costs.measureCost(
@@ -162,6 +199,7 @@ public final class ApplyBenchmark {
       throw new UncheckedIOException(e);
     }
     savedParts = parts;
+    ((PagedSnapshot) capture.stateMachine()).retainParts().run(); // Ends the capture.
   }
 
   private void evictCaches(int number) {

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The log and the queries of workloads/surge.yaml's three sales at 200,000 writes a second. */
@@ -28,6 +29,8 @@ final class SurgeTraffic {
   static final int COMMANDS_PER_ENTRY = 200;
 
   private static final int CLIENT_COUNT = 30_000;
+  private static final int REGION_COUNT = 5;
+  private static final double HOT_REGION_SHARE = 0.75;
   private static final int SALE_COUNT = 3;
   private static final int SECTION_SEATS = 1000;
   private static final int BLOCK_SEATS = 100;
@@ -63,6 +66,11 @@ final class SurgeTraffic {
   private final List<EventSet> sales = new ArrayList<>();
   private final EventSet catalog;
   private final long[] sequences = new long[CLIENT_COUNT];
+
+  /** For each session, the times of its writes that await their responses. */
+  private final List<ArrayDeque<Long>> unansweredTimes =
+      Stream.generate(() -> new ArrayDeque<Long>(1)).limit(CLIENT_COUNT).toList();
+
   private final CommandBatchBuilder batch = new CommandBatchBuilder();
   private final List<LogEntry> entries = new ArrayList<>();
   private long index;
@@ -126,7 +134,11 @@ final class SurgeTraffic {
 
   private void addWrite() {
     EventSet set = drawEventSet(timeMillis);
-    int client = random.nextInt(CLIENT_COUNT);
+    int region =
+        random.nextDouble() < HOT_REGION_SHARE
+            ? (int) (SALE_COUNT * timeMillis / durationMillis)
+            : random.nextInt(REGION_COUNT);
+    int client = region + REGION_COUNT * random.nextInt(CLIENT_COUNT / REGION_COUNT);
     double kind = random.nextDouble();
     Owned owned = kind < 0.5 ? null : takeOldest(kind < 0.98 ? set.holds() : set.orders());
     if (owned == null) {
@@ -168,14 +180,19 @@ final class SurgeTraffic {
   }
 
   private Result addCommand(int client, Command command) {
-    boolean pipelined = variant == Variant.PIPELINED;
-    int session = pipelined ? 0 : client;
+    int session = variant == Variant.PIPELINED ? 0 : client;
     long sequence = ++sequences[session];
+    ArrayDeque<Long> unanswered = unansweredTimes.get(session);
+    while (!unanswered.isEmpty()
+        && (unanswered.size() == 1024 || unanswered.getFirst() + RESPONSE_MILLIS <= timeMillis)) {
+      unanswered.removeFirst();
+    }
+    unanswered.addLast(timeMillis);
     return addPayload(
         new Payload.ClientCommand(
             new ClientId(0, new SplittableRandom(session).nextLong()),
             sequence,
-            pipelined ? Math.max(1, sequence - 1023) : sequence,
+            sequence + 1 - unanswered.size(),
             CommandCodec.encodeCommand(command)));
   }
 
