@@ -13,7 +13,9 @@ import java.util.function.Supplier;
 final class ByteReader {
   static final int FORMAT_VERSION = 1;
 
-  private byte[] bytes = {};
+  private static final byte[] NO_BYTES = {};
+
+  private byte[] bytes = NO_BYTES;
   private int position;
 
   ByteReader moveTo(byte[] newBytes, int newPosition) {
@@ -106,7 +108,25 @@ final class ByteReader {
   String readText() {
     int length = readLength();
     position += length;
-    return new String(bytes, position - length, length, StandardCharsets.UTF_8);
+    return length == 0 ? "" : new String(bytes, position - length, length, StandardCharsets.UTF_8);
+  }
+
+  /** As {@link #readText()}, but returns {@code expected} itself if the text is that in ASCII. */
+  String readText(String expected) {
+    int start = position;
+    int length = expected.length();
+    if (readLength() == length) {
+      int difference = 0;
+      for (int i = 0; i < length; i++) {
+        difference |= bytes[position + i] ^ expected.charAt(i);
+      }
+      if (difference == 0) {
+        position += length;
+        return expected;
+      }
+    }
+    position = start;
+    return readText();
   }
 
   /** Reads the seat after {@code previous}, which is 0 for the first seat of a list. */

@@ -9,6 +9,11 @@ import java.util.function.Consumer;
 final class ByteWriter {
   private static final int MAX_NUMBER_BYTES = 10;
 
+  /** An ASCII text up to this length is faster to copy in a loop than to encode to an array. */
+  private static final int MAX_COPIED_CHARS = 40;
+
+  private static final ThreadLocal<ByteWriter> SHARED = ThreadLocal.withInitial(ByteWriter::new);
+
   private byte[] bytes;
   private int size;
 
@@ -20,19 +25,33 @@ final class ByteWriter {
     bytes = new byte[initialCapacity];
   }
 
+  /** Returns this thread's writer for a small value, empty. It is valid until the next call. */
+  static ByteWriter getShared() {
+    ByteWriter writer = SHARED.get();
+    writer.size = 0;
+    return writer;
+  }
+
   /** Returns a writer that holds the header of an encoded command, query or result. */
   static ByteWriter startMessage(int type) {
-    return new ByteWriter().writeNumber(ByteReader.FORMAT_VERSION).writeNumber(type);
+    return new ByteWriter().writeHeader(type);
+  }
+
+  ByteWriter writeHeader(int type) {
+    return writeNumber(ByteReader.FORMAT_VERSION).writeNumber(type);
   }
 
   ByteWriter writeNumber(long value) {
     ensureCapacity(MAX_NUMBER_BYTES);
+    byte[] target = bytes;
+    int offset = size;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      target[offset++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    target[offset] = (byte) rest;
+    size = offset + 1;
     return this;
   }
 
@@ -57,6 +76,23 @@ final class ByteWriter {
   }
 
   ByteWriter writeText(String value) {
+    int length = value.length();
+    if (length <= MAX_COPIED_CHARS) {
+      ensureCapacity(1 + length);
+      byte[] target = bytes;
+      int start = size + 1;
+      int union = 0;
+      for (int i = 0; i < length; i++) {
+        char unit = value.charAt(i);
+        union |= unit;
+        target[start + i] = (byte) unit;
+      }
+      if (union < 0x80) {
+        target[size] = (byte) length;
+        size = start + length;
+        return this;
+      }
+    }
     return writeBytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
@@ -87,6 +123,15 @@ final class ByteWriter {
 
   int getSize() {
     return size;
+  }
+
+  /** Returns the array whose first {@link #getSize} bytes have been written. */
+  byte[] getArray() {
+    return bytes;
+  }
+
+  byte[] copyBytes() {
+    return Arrays.copyOf(bytes, size);
   }
 
   byte[] toByteArray() {

@@ -193,9 +193,13 @@ public final class CommandCodec {
 
   /** Decodes {@code bytes}, or throws {@link IllegalArgumentException}. */
   public static Command decodeCommand(byte[] bytes) {
-    ByteReader reader = new ByteReader();
+    return decodeCommand(bytes, new ByteReader(), "");
+  }
+
+  /** The result shares the string {@code expectedEventId} if that is its event id. */
+  static Command decodeCommand(byte[] bytes, ByteReader reader, String expectedEventId) {
     int type = reader.startMessage(bytes);
-    String eventId = reader.readText();
+    String eventId = reader.readText(expectedEventId);
     return reader.finishMessage(
         switch (type) {
           case CREATE_EVENT ->

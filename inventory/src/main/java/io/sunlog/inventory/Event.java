@@ -102,6 +102,11 @@ final class Event {
     groupLimit = limit;
   }
 
+  /** Reads each cache line of this object, and returns an arbitrary value. */
+  long prefetchFields() {
+    return definitionBytes + (undoLog == null ? 0 : 1) + times.group().length();
+  }
+
   void markUsed() {
     if (!used) {
       used = true;
@@ -567,7 +572,7 @@ final class Event {
 
   /** Returns null unless {@code buyer} has the order, and it has {@code returnedSeats}. */
   @Nullable OrderSplit splitOrder(long orderId, String buyer, int[] returnedSeats) {
-    Reservation order = orders.findReservation(orderId);
+    Reservation order = orders.findReservation(orderId, buyer);
     return order == null || !order.buyer().equals(buyer)
         ? null
         : OrderSplit.splitSeats(order, returnedSeats);
@@ -601,7 +606,7 @@ final class Event {
   }
 
   private @Nullable Reservation findHold(long holdId, String buyer) {
-    Reservation hold = holds.findReservation(holdId);
+    Reservation hold = holds.findReservation(holdId, buyer);
     return hold != null && hold.buyer().equals(buyer) ? hold : null;
   }
 

@@ -71,6 +71,10 @@ final class EventStore {
   private volatile boolean snapshotNeeded;
   private volatile boolean hasDamage;
 
+  EventTable getResidentEvents() {
+    return residentEvents;
+  }
+
   SeatLayouts getLayouts() {
     return layouts;
   }

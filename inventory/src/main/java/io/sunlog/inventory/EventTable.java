@@ -16,6 +16,7 @@ final class EventTable {
 
   private volatile @Nullable Link[] buckets = new Link[16];
   private int eventCount;
+  private @Nullable Event[] foundEvents = {};
 
   @Nullable Event findEvent(String eventId) {
     @Nullable Link[] table = buckets;
@@ -26,6 +27,32 @@ final class EventTable {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns an event of each of {@code scopes}, or null, and puts its id into {@code eventIds}. The
+   * cache misses of these lookups overlap. Until the next call, {@link #removeEvent} clears the
+   * event's elements of the result, so only the thread that removes events may call it.
+   */
+  @Nullable Event[] findEventsByScope(long[] scopes, @Nullable String[] eventIds) {
+    @Nullable Link[] table = buckets;
+    @Nullable Link[] links = new Link[scopes.length];
+    for (int i = 0; i < scopes.length; i++) {
+      links[i] = table[getBucket(scopes[i], table)];
+    }
+    @Nullable Event[] events = new Event[scopes.length];
+    for (int i = 0; i < scopes.length; i++) {
+      Link link = links[i];
+      while (link != null && link.scope() != scopes[i]) {
+        link = link.next();
+      }
+      if (link != null) {
+        events[i] = link.event();
+        eventIds[i] = link.eventId();
+      }
+    }
+    foundEvents = events;
+    return events;
   }
 
   boolean containsScope(long scope) {
@@ -59,6 +86,9 @@ final class EventTable {
     }
     table[bucket] = chain;
     eventCount--;
+    for (int i = 0; i < foundEvents.length; i++) {
+      foundEvents[i] = event.equals(foundEvents[i]) ? null : foundEvents[i];
+    }
   }
 
   private static void prependEvent(Event event, @Nullable Link[] table) {

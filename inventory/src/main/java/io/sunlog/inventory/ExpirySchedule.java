@@ -1,12 +1,12 @@
 package io.sunlog.inventory;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +24,21 @@ final class ExpirySchedule {
   /** It bounds the duration of an expiry, and the size of its result. */
   private static final int MAX_DUE_SEATS = 32_768;
 
-  private static final int RECENT_CAPACITY = 8192;
+  private static final int RECENT_CAPACITY = 1 << 14;
 
-  /** How many holds move to the map together. It bounds the pause. */
-  private static final int MOVE_COUNT = 1024;
+  /** Spreads the holds of a transaction over the slots of earlier indexes. */
+  private static final int ORDINAL_STRIDE = 163;
+
+  /**
+   * A search moves the holds that are due within this time, so that few searches scan the slots.
+   */
+  private static final long LOOKAHEAD_MILLIS = 1000;
+
+  // The fields of a slot.
+  private static final int ID = 0;
+  private static final int DEADLINE = 1;
+  private static final int SEAT_COUNT = 2;
+  private static final int FIELD_COUNT = 3;
 
   private record Deadline(long millis, long holdId, int seatCount) implements Comparable<Deadline> {
     @Override
@@ -39,55 +50,73 @@ final class ExpirySchedule {
 
   private final NavigableMap<Deadline, String> eventIds = new TreeMap<>();
 
-  // The recent holds, by the ascending sort keys of their ids. A removed hold has no event id.
-  private final long[] recentKeys = new long[RECENT_CAPACITY];
-  private final long[] recentDeadlines = new long[RECENT_CAPACITY];
-  private final char[] recentSeatCounts = new char[RECENT_CAPACITY];
+  // A slot has the last hold whose id maps to it. A free slot has the id 0.
+  private final long[] recentHolds = new long[FIELD_COUNT * RECENT_CAPACITY];
   private final @Nullable String[] recentEventIds = new String[RECENT_CAPACITY];
-  private int recentCount;
 
   /** No recent hold has an earlier deadline. */
   private long minRecentDeadline = Long.MAX_VALUE;
 
   void addHold(String eventId, Reservation hold) {
-    long key = ReservationId.getSortKey(hold.id());
-    if (recentCount > 0 && key <= recentKeys[recentCount - 1]) {
-      eventIds.put(new Deadline(hold.deadlineMillis(), hold.id(), hold.seats().length), eventId);
-      return;
+    int slot = getSlot(hold.id());
+    if (recentHolds[FIELD_COUNT * slot + ID] != 0) {
+      moveToMap(slot);
     }
-    if (recentCount == RECENT_CAPACITY) {
-      moveOldestToMap(MOVE_COUNT);
-    }
-    recentKeys[recentCount] = key;
-    recentDeadlines[recentCount] = hold.deadlineMillis();
-    recentSeatCounts[recentCount] = (char) hold.seats().length;
-    recentEventIds[recentCount++] = eventId;
+    recentHolds[FIELD_COUNT * slot + ID] = hold.id();
+    recentHolds[FIELD_COUNT * slot + DEADLINE] = hold.deadlineMillis();
+    recentHolds[FIELD_COUNT * slot + SEAT_COUNT] = hold.seats().length;
+    recentEventIds[slot] = eventId;
     minRecentDeadline = Math.min(minRecentDeadline, hold.deadlineMillis());
   }
 
   void removeHold(Reservation hold) {
-    int slot = Arrays.binarySearch(recentKeys, 0, recentCount, ReservationId.getSortKey(hold.id()));
-    if (slot >= 0 && recentEventIds[slot] != null) {
-      recentEventIds[slot] = null;
+    int slot = getSlot(hold.id());
+    if (recentHolds[FIELD_COUNT * slot + ID] == hold.id()) {
+      freeSlot(slot);
     } else {
       eventIds.remove(new Deadline(hold.deadlineMillis(), hold.id(), hold.seats().length));
     }
   }
 
-  private void moveOldestToMap(int count) {
-    for (int slot = 0; slot < count; slot++) {
-      String eventId = recentEventIds[slot];
-      if (eventId != null) {
-        long holdId = ReservationId.getIdOfSortKey(recentKeys[slot]);
-        eventIds.put(new Deadline(recentDeadlines[slot], holdId, recentSeatCounts[slot]), eventId);
+  /** Reads the slot of {@code holdId}, and returns an arbitrary value. */
+  long prefetchHold(long holdId) {
+    return recentHolds[FIELD_COUNT * getSlot(holdId) + ID];
+  }
+
+  private static int getSlot(long holdId) {
+    return ((int) holdId - ORDINAL_STRIDE * ReservationId.getOrdinal(holdId))
+        & (RECENT_CAPACITY - 1);
+  }
+
+  private void freeSlot(int slot) {
+    recentHolds[FIELD_COUNT * slot + ID] = 0;
+    recentEventIds[slot] = null;
+  }
+
+  private void moveToMap(int slot) {
+    int offset = FIELD_COUNT * slot;
+    eventIds.put(
+        new Deadline(
+            recentHolds[offset + DEADLINE],
+            recentHolds[offset + ID],
+            (int) recentHolds[offset + SEAT_COUNT]),
+        Objects.requireNonNull(recentEventIds[slot]));
+    freeSlot(slot);
+  }
+
+  private void moveDueHoldsToMap(long logTimeMillis) {
+    minRecentDeadline = Long.MAX_VALUE;
+    for (int slot = 0; slot < RECENT_CAPACITY; slot++) {
+      if (recentHolds[FIELD_COUNT * slot + ID] == 0) {
+        continue;
+      }
+      long deadlineMillis = recentHolds[FIELD_COUNT * slot + DEADLINE];
+      if (deadlineMillis - LOOKAHEAD_MILLIS <= logTimeMillis) {
+        moveToMap(slot);
+      } else {
+        minRecentDeadline = Math.min(minRecentDeadline, deadlineMillis);
       }
     }
-    recentCount -= count;
-    System.arraycopy(recentKeys, count, recentKeys, 0, recentCount);
-    System.arraycopy(recentDeadlines, count, recentDeadlines, 0, recentCount);
-    System.arraycopy(recentSeatCounts, count, recentSeatCounts, 0, recentCount);
-    System.arraycopy(recentEventIds, count, recentEventIds, 0, recentCount);
-    minRecentDeadline = Arrays.stream(recentDeadlines, 0, recentCount).min().orElse(Long.MAX_VALUE);
   }
 
   /**
@@ -95,8 +124,8 @@ final class ExpirySchedule {
    * omits the events whose commands meet {@code isOmitted}.
    */
   List<byte[]> getDueCommands(long logTimeMillis, Predicate<byte[]> isOmitted) {
-    while (recentCount > 0 && minRecentDeadline <= logTimeMillis) {
-      moveOldestToMap(Math.min(MOVE_COUNT, recentCount));
+    if (minRecentDeadline <= logTimeMillis) {
+      moveDueHoldsToMap(logTimeMillis);
     }
     if (eventIds.isEmpty() || eventIds.firstKey().millis() > logTimeMillis) {
       return List.of();

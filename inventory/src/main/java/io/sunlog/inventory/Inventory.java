@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,10 @@ public final class Inventory implements StateMachine {
   private final EventStore events;
   private final ColdReservations coldReservations;
   private final EventTotals totals;
+  private final CommandPrefetcher prefetcher;
 
   /** Conflict tests read it during another event's command. */
-  private volatile long appliedIndex;
+  private final AtomicLong appliedIndex;
 
   private long memoryBudgetBytes = Long.MAX_VALUE;
   private long diskBudgetBytes;
@@ -77,42 +79,56 @@ public final class Inventory implements StateMachine {
   Inventory(EventStore events, long appliedIndex) {
     this.events = events;
     coldReservations = new ColdReservations(events);
-    this.appliedIndex = appliedIndex;
+    this.appliedIndex = new AtomicLong(appliedIndex);
     totals = events.getTotals();
+    prefetcher = new CommandPrefetcher(events.getResidentEvents(), events.getSchedule());
   }
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
-    if (index <= appliedIndex) {
+    if (index <= appliedIndex.getPlain()) {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
-    appliedIndex = index;
+    appliedIndex.setRelease(index);
     events.getEvictedChanges().spillIfNeeded(() -> {});
-    Command decoded;
-    try {
-      decoded = CommandCodec.decodeCommand(command);
-    } catch (IllegalArgumentException malformed) {
-      return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
+    Result result;
+    Event event = prefetcher.moveToCommand(command);
+    if (event != null) {
+      event.markUsed();
+      result = applyWrite(index, logTimeMillis, event, prefetcher.getWrite());
+    } else {
+      Command decoded = CommandCodec.decodeIfValid(command);
+      if (decoded == null) {
+        return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
+      }
+      result = applyCommand(index, logTimeMillis, decoded);
     }
-    byte[] result =
-        ResultCodec.encodeResult(
-            switch (decoded) {
-              case AppendRecord _ -> new Done();
-              case Command.AppendToStream append ->
-                  totals.getStreams().appendRecord(index, append, isBelowBudget(0));
-              case Transaction transaction -> applyTransaction(index, logTimeMillis, transaction);
-              case EventCommand write -> applyWrite(index, logTimeMillis, write);
-              case Command.CreateGroup create ->
-                  totals.getGroups().createGroup(create, isBelowBudget(0));
-              case Command.UpdateGroup update -> totals.getGroups().updateGroup(update);
-              case Command.DeleteGroup delete -> totals.getGroups().deleteGroup(delete.groupId());
-              case Command.IndexOrders step -> events.getBackfill().indexOrders(step.eventId());
-            });
+    byte[] encoded = ResultCodec.encodeResult(result);
     if (enabledVersion >= 4) {
       events.getBackfill().startRebuildIfDue();
     }
     events.evictEvents();
-    return result;
+    return encoded;
+  }
+
+  private Result applyCommand(long index, long timeMillis, Command command) {
+    return switch (command) {
+      case AppendRecord _ -> new Done();
+      case Command.AppendToStream append ->
+          totals.getStreams().appendRecord(index, append, isBelowBudget(0));
+      case Transaction transaction -> applyTransaction(index, timeMillis, transaction);
+      case EventCommand write ->
+          applyWrite(index, timeMillis, events.findEvent(write.eventId()), write);
+      case Command.CreateGroup create -> totals.getGroups().createGroup(create, isBelowBudget(0));
+      case Command.UpdateGroup update -> totals.getGroups().updateGroup(update);
+      case Command.DeleteGroup delete -> totals.getGroups().deleteGroup(delete.groupId());
+      case Command.IndexOrders step -> events.getBackfill().indexOrders(step.eventId());
+    };
+  }
+
+  @Override
+  public void prefetchCommands(byte[][] commands, long[] scopes) {
+    prefetcher.prefetchCommands(commands, scopes);
   }
 
   /** A repeated hold or extension reports the hold's remaining time, which is 0 if it is gone. */
@@ -322,7 +338,7 @@ public final class Inventory implements StateMachine {
   }
 
   long getAppliedIndex() {
-    return appliedIndex;
+    return appliedIndex.get();
   }
 
   /** Returns the events that {@code command} would use now. Other threads get an estimate. */
@@ -352,20 +368,24 @@ public final class Inventory implements StateMachine {
             events, index, timeMillis, transaction, this::applyToEvent);
     unneededEventBytes = NO_TRANSACTION;
     if (!result.isRejection()) {
-      transaction.writes().forEach(this::indexNewOrder);
+      for (EventCommand write : transaction.writes()) {
+        indexNewOrder(events.findEvent(write.eventId()), write);
+      }
     }
     return result;
   }
 
-  private Result applyWrite(long index, long timeMillis, EventCommand write) {
-    Result result = applyToEvent(index, timeMillis, write);
+  /** {@code event} is that of {@code write}, or null if none exists. */
+  private Result applyWrite(
+      long index, long timeMillis, @Nullable Event event, EventCommand write) {
+    Result result = applyToEvent(index, timeMillis, event, write);
     if (!result.isRejection()) {
-      indexNewOrder(write);
+      indexNewOrder(event, write);
     }
     return result;
   }
 
-  private void indexNewOrder(EventCommand write) {
+  private void indexNewOrder(@Nullable Event event, EventCommand write) {
     String buyer =
         switch (write) {
           case PurchaseHold purchase -> purchase.buyer();
@@ -375,9 +395,7 @@ public final class Inventory implements StateMachine {
         };
     if (buyer != null && events.getBackfill().isStarted()) {
       // The event's own id is shared by all of its entries.
-      events
-          .getOrderIndex()
-          .addOrder(buyer, Objects.requireNonNull(events.findEvent(write.eventId())).getId());
+      events.getOrderIndex().addOrder(buyer, Objects.requireNonNull(event).getId());
     }
   }
 
@@ -406,7 +424,11 @@ public final class Inventory implements StateMachine {
 
   /** {@code index} is the id of the hold or order that {@code command} may create. */
   private Result applyToEvent(long index, long timeMillis, EventCommand command) {
-    Event event = events.findEvent(command.eventId());
+    return applyToEvent(index, timeMillis, events.findEvent(command.eventId()), command);
+  }
+
+  private Result applyToEvent(
+      long index, long timeMillis, @Nullable Event event, EventCommand command) {
     if (event == null) {
       return switch (command) {
         case CreateEvent create -> createEvent(new EventSettings(create));

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Consecutive entries of the {@link OrderIndex}. One thread appends, while others read. */
@@ -12,20 +13,20 @@ final class OrderIndexChunk {
 
   final long[] buyerHashes = new long[CAPACITY];
   final String[] eventIds = new String[CAPACITY];
-  private volatile int count;
+  private final AtomicInteger count = new AtomicInteger();
 
   private MeasuredPart part = createPart(0);
   private int capturedCount;
 
   int getCount() {
-    return count;
+    return count.get();
   }
 
   void addEntry(long buyerHash, String eventId) {
-    int slot = count;
+    int slot = count.getPlain();
     buyerHashes[slot] = buyerHash;
     eventIds[slot] = eventId;
-    count = slot + 1;
+    count.setRelease(slot + 1);
   }
 
   /** Passes the events of {@code buyerHash} in the first {@code entryCount} entries. */
@@ -39,8 +40,8 @@ final class OrderIndexChunk {
 
   /** Returns the same object as before if no entry was added. */
   MeasuredPart captureEntries() {
-    if (capturedCount != count) {
-      capturedCount = count;
+    if (capturedCount != getCount()) {
+      capturedCount = getCount();
       part = createPart(capturedCount);
     }
     return part;

@@ -3,6 +3,9 @@ package io.sunlog.inventory;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Up to 128 byte records, sorted by id. A record costs 6 bytes beyond its content, and no object. A
  * page that a snapshot has captured is never modified, and is that snapshot's part.
+ *
+ * <p>One array has the directory and then the records, so that a small page takes few cache lines.
+ * A removal moves the older records, because most holds end in the order of their creation.
  */
 final class RecordPage implements SizedPart {
   private static final int MAX_RECORDS = 128;
@@ -22,37 +28,54 @@ final class RecordPage implements SizedPart {
   private static final int MAX_MERGED_RECORDS = 16;
 
   /** This object and the headers of its arrays. */
-  private static final int OBJECT_BYTES = 160;
+  private static final int OBJECT_BYTES = 128;
+
+  /** An entry of the directory has an id's offset from the base index, and its record's end. */
+  private static final int ENTRY_BYTES = Integer.BYTES + Character.BYTES;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
+
+  /** The unused bytes that a page may keep for each hold. The {@link MemoryModel} covers them. */
+  private static final int SPARE_HOLD_BYTES = 96;
+
+  private static final byte[] NO_BYTES = {};
 
   private final SnapshotPart kind;
 
   /** No id of this page is lower, and every id of the previous page is. */
   private final long baseId;
 
-  /** The log index of {@link #baseId}, from which {@link #idOffsets} count. */
-  private final long baseIndex;
-
   private boolean frozen;
   private int count;
-  private int[] idOffsets = {};
 
   /** The {@link ReservationId#getOrdinal ordinals} of the ids, or null while all are 0. */
   private byte @Nullable [] ordinals;
 
-  private char[] offsets = {0};
-  private byte[] data = {};
+  private byte[] bytes = NO_BYTES;
+
+  /** The offset of the first entry in {@link #bytes}. */
+  private int directoryStart;
+
+  /** The end of the directory's capacity, from which the records' offsets count. */
+  private int dataOffset;
+
+  // The offsets at which the first record starts, and the last one ends.
+  private int dataStart;
+  private int dataEnd;
 
   RecordPage(SnapshotPart kind, long baseId) {
     this.kind = kind;
     this.baseId = baseId;
-    baseIndex = ReservationId.getIndex(baseId);
   }
 
   /** Reads what {@link #writeTo} wrote, after its first {@code kind}. */
   static RecordPage readPage(SnapshotPart kind, DataInputStream input) throws IOException {
     ByteReader header = new ByteReader().moveTo(SnapshotPart.readBody(input), 0);
     RecordPage page = new RecordPage(kind, header.readNumber());
-    Limits.checkRange("a page's first index", page.baseIndex, 1, ReservationId.MAX_INDEX);
+    Limits.checkRange("a page's first index", page.getBaseIndex(), 1, ReservationId.MAX_INDEX);
     page.count = header.readInt();
     if (page.count > MAX_RECORDS) {
       page.count -= MAX_RECORDS;
@@ -60,24 +83,24 @@ final class RecordPage implements SizedPart {
       Limits.checkRange("a page's ordinal count", page.ordinals.length, page.count, page.count);
     }
     Limits.checkRange("a page's record count", page.count, 1, MAX_RECORDS);
-    page.idOffsets = new int[page.count];
-    page.offsets = new char[page.count + 1];
+    page.dataOffset = ENTRY_BYTES * page.count;
+    page.bytes = new byte[page.dataOffset];
     int minIncrement = page.ordinals == null ? 1 : 0;
     long idOffset = -minIncrement;
     for (int slot = 0; slot < page.count; slot++) {
       idOffset += (long) minIncrement + header.readInt();
-      long endOffset = (long) page.offsets[slot] + header.readInt();
+      long endOffset = (long) page.dataEnd + header.readInt();
       Limits.checkRange("a record's id offset", idOffset, 0, Integer.MAX_VALUE);
       Limits.checkRange("a record's end", endOffset, 0, Character.MAX_VALUE);
-      page.idOffsets[slot] = (int) idOffset;
-      page.offsets[slot + 1] = (char) endOffset;
+      page.dataEnd = (int) endOffset;
+      page.setEntry(slot, (int) idOffset, page.dataEnd);
       long previousId = slot == 0 ? page.baseId : page.getId(slot - 1);
       if (ReservationId.compareIds(page.getId(slot), previousId) < Math.min(slot, 1)) {
         throw new IllegalArgumentException("the id in slot " + slot + " of a page does not ascend");
       }
     }
-    page.data = new byte[page.getByteCount()];
-    input.readFully(page.data);
+    page.bytes = Arrays.copyOf(page.bytes, page.dataOffset + page.dataEnd);
+    input.readFully(page.bytes, page.dataOffset, page.dataEnd);
     return page;
   }
 
@@ -95,16 +118,30 @@ final class RecordPage implements SizedPart {
     }
     int minIncrement = ordinals == null ? 1 : 0;
     for (int slot = 0; slot < count; slot++) {
-      header.writeNumber(idOffsets[slot] - (slot == 0 ? 0 : idOffsets[slot - 1] + minIncrement));
-      header.writeNumber(offsets[slot + 1] - offsets[slot]);
+      header.writeNumber(
+          getIdOffset(slot) - (slot == 0 ? 0 : getIdOffset(slot - 1) + minIncrement));
+      header.writeNumber(getEnd(slot) - getStart(slot));
     }
     kind.writePart(output, header.toByteArray());
-    output.write(data, 0, getByteCount());
+    output.write(bytes, dataOffset + dataStart, getByteCount());
   }
 
   @Override
   public long getHeapBytes() {
-    return OBJECT_BYTES + data.length + (Integer.BYTES + Character.BYTES + 1L) * offsets.length;
+    return (long) OBJECT_BYTES + bytes.length + (ordinals == null ? 0 : ordinals.length);
+  }
+
+  /** Reads each cache line of this object, and returns an arbitrary value. */
+  int prefetchFields() {
+    return count + (ordinals == null ? 0 : 1) + bytes.length;
+  }
+
+  /** Reads the ends of the directory and of the records, and returns an arbitrary value. */
+  int prefetchRecords() {
+    return bytes[directoryStart]
+        + bytes[directoryStart + ENTRY_BYTES * count - 1]
+        + bytes[Math.min(dataOffset + dataStart, bytes.length - 1)]
+        + bytes[dataOffset + dataEnd - 1];
   }
 
   long getBaseId() {
@@ -117,15 +154,15 @@ final class RecordPage implements SizedPart {
 
   long getId(int slot) {
     return ReservationId.createId(
-        baseIndex + idOffsets[slot], ordinals == null ? 0 : ordinals[slot]);
+        getBaseIndex() + getIdOffset(slot), ordinals == null ? 0 : ordinals[slot]);
   }
 
   /** Returns the slot of {@code id}, or {@code -1} minus the first slot with a higher id. */
   int findSlot(long id) {
     int low = 0;
     int high = count - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
+    // The first probe is the oldest record.
+    for (int middle = 0; low <= high; middle = (low + high) >>> 1) {
       int order = ReservationId.compareIds(getId(middle), id);
       if (order == 0) {
         return middle;
@@ -140,13 +177,13 @@ final class RecordPage implements SizedPart {
   }
 
   ByteReader seekRecord(int slot, ByteReader reader) {
-    return reader.moveTo(data, offsets[slot]);
+    return reader.moveTo(bytes, dataOffset + getStart(slot));
   }
 
   boolean canAppend(long id) {
     return count < MAX_RECORDS
         && getByteCount() < TARGET_BYTES
-        && ReservationId.getIndex(id) - baseIndex <= Integer.MAX_VALUE;
+        && ReservationId.getIndex(id) - getBaseIndex() <= Integer.MAX_VALUE;
   }
 
   /** Returns the first slot whose id is above {@code id}, or the record count. */
@@ -191,7 +228,7 @@ final class RecordPage implements SizedPart {
     if (pages.isEmpty() || !pages.getLast().canAppend(id)) {
       pages.add(new RecordPage(kind, id));
     }
-    pages.getLast().appendRecord(id, record);
+    pages.getLast().appendRecord(id, record, record.length);
   }
 
   /** Makes the page immutable. */
@@ -199,72 +236,85 @@ final class RecordPage implements SizedPart {
     frozen = true;
   }
 
-  /** Returns this page, or a copy if it is frozen. */
-  RecordPage getWritablePage() {
-    if (!frozen) {
-      return this;
-    }
+  boolean isFrozen() {
+    return frozen;
+  }
+
+  /** Returns a page with the same records that is not frozen. */
+  RecordPage copyPage() {
     RecordPage copy = new RecordPage(kind, baseId);
     copy.count = count;
-    copy.idOffsets = idOffsets.clone();
     copy.ordinals = ordinals == null ? null : ordinals.clone();
-    copy.offsets = offsets.clone();
-    copy.data = data.clone();
+    copy.bytes = bytes.clone();
+    copy.directoryStart = directoryStart;
+    copy.dataOffset = dataOffset;
+    copy.dataStart = dataStart;
+    copy.dataEnd = dataEnd;
     return copy;
   }
 
-  void appendRecord(long id, byte[] record) {
-    if (count == idOffsets.length) {
-      reallocateArrays(Math.clamp(2L * count, 4, MAX_RECORDS), data.length);
+  /** Appends the first {@code length} bytes of {@code record}. */
+  void appendRecord(long id, byte[] record, int length) {
+    checkGrowth(length);
+    if (directoryStart + ENTRY_BYTES * count == dataOffset
+        || dataOffset + dataEnd + length > bytes.length) {
+      reserveCapacity(count + 1, getByteCount() + length);
     }
-    idOffsets[count] = (int) (ReservationId.getIndex(id) - baseIndex);
-    if (ordinals == null && ReservationId.getOrdinal(id) != 0) {
-      ordinals = new byte[idOffsets.length];
+    if (ordinals != null || ReservationId.getOrdinal(id) != 0) {
+      appendOrdinal(ReservationId.getOrdinal(id));
     }
-    if (ordinals != null) {
-      ordinals[count] = (byte) ReservationId.getOrdinal(id);
-    }
-    offsets[count + 1] = offsets[count];
-    count++;
-    replaceRecord(count - 1, record);
+    System.arraycopy(record, 0, bytes, dataOffset + dataEnd, length);
+    dataEnd += length;
+    setEntry(count++, (int) (ReservationId.getIndex(id) - getBaseIndex()), dataEnd);
     if (!canAppend(id)) {
       reallocateArrays(count, getByteCount());
     }
   }
 
+  private void appendOrdinal(int ordinal) {
+    if (ordinals == null || ordinals.length <= count) {
+      ordinals = Arrays.copyOf(ordinals == null ? NO_BYTES : ordinals, dataOffset / ENTRY_BYTES);
+    }
+    ordinals[count] = (byte) ordinal;
+  }
+
   void replaceRecord(int slot, byte[] record) {
-    int growth = record.length - (offsets[slot + 1] - offsets[slot]);
-    int byteCount = getByteCount() + growth;
-    if (frozen || byteCount > Character.MAX_VALUE) {
-      throw new IllegalStateException("page " + baseId + " cannot take " + byteCount + " bytes");
+    int growth = record.length - (getEnd(slot) - getStart(slot));
+    checkGrowth(growth);
+    if (dataOffset + dataEnd + growth > bytes.length) {
+      reserveCapacity(count, getByteCount() + growth);
     }
-    if (byteCount > data.length) {
-      data = Arrays.copyOf(data, Math.max(data.length + data.length / 2, byteCount));
-    }
-    int end = offsets[slot + 1];
-    System.arraycopy(data, end, data, end + growth, getByteCount() - end);
-    System.arraycopy(record, 0, data, offsets[slot], record.length);
-    for (int next = slot + 1; next <= count; next++) {
-      offsets[next] = (char) (offsets[next] + growth);
-    }
+    int end = dataOffset + getEnd(slot);
+    System.arraycopy(bytes, end, bytes, end + growth, dataOffset + dataEnd - end);
+    System.arraycopy(record, 0, bytes, dataOffset + getStart(slot), record.length);
+    addToEnds(slot, count, growth);
+    dataEnd += growth;
   }
 
   void removeRecord(int slot) {
-    replaceRecord(slot, new byte[0]);
+    checkGrowth(0);
+    int length = getEnd(slot) - getStart(slot);
+    if (slot > 0) {
+      int start = dataOffset + dataStart;
+      System.arraycopy(bytes, start, bytes, start + length, getStart(slot) - dataStart);
+      addToEnds(0, slot, length);
+      System.arraycopy(
+          bytes, directoryStart, bytes, directoryStart + ENTRY_BYTES, ENTRY_BYTES * slot);
+    }
+    dataStart += length;
+    directoryStart += ENTRY_BYTES;
     count--;
-    System.arraycopy(idOffsets, slot + 1, idOffsets, slot, count - slot);
     if (ordinals != null) {
       System.arraycopy(ordinals, slot + 1, ordinals, slot, count - slot);
     }
-    System.arraycopy(offsets, slot + 1, offsets, slot, count - slot + 1);
-    if (4 * count < idOffsets.length) {
+    if (bytes.length > 4 * getUsedBytes() + getSpareBytes()) {
       reallocateArrays(count, getByteCount());
     }
   }
 
   /** Frees the unused capacity of a page that takes no more records, if it exceeds a quarter. */
   void trimCapacity() {
-    if (4 * idOffsets.length > 5 * count || 4 * data.length > 5 * getByteCount()) {
+    if (bytes.length > getUsedBytes() + getUsedBytes() / 4 + getSpareBytes()) {
       reallocateArrays(count, getByteCount());
     }
   }
@@ -283,22 +333,96 @@ final class RecordPage implements SizedPart {
   void appendPage(RecordPage next) {
     reallocateArrays(count + next.count, getByteCount() + next.getByteCount());
     for (int slot = 0; slot < next.count; slot++) {
-      appendRecord(next.getId(slot), next.copyRecord(slot));
+      byte[] record = next.copyRecord(slot);
+      appendRecord(next.getId(slot), record, record.length);
     }
   }
 
   private byte[] copyRecord(int slot) {
-    return Arrays.copyOfRange(data, offsets[slot], offsets[slot + 1]);
+    return Arrays.copyOfRange(bytes, dataOffset + getStart(slot), dataOffset + getEnd(slot));
+  }
+
+  private void checkGrowth(int growth) {
+    if (frozen || getByteCount() + growth > Character.MAX_VALUE) {
+      throw new IllegalStateException(
+          "page " + baseId + " cannot take " + (getByteCount() + growth) + " bytes");
+    }
+  }
+
+  /** Returns the log index of {@link #baseId}, from which the ids' offsets count. */
+  private long getBaseIndex() {
+    return ReservationId.getIndex(baseId);
   }
 
   private int getByteCount() {
-    return offsets[count];
+    return dataEnd - dataStart;
+  }
+
+  private int getUsedBytes() {
+    return ENTRY_BYTES * count + getByteCount();
+  }
+
+  private int getSpareBytes() {
+    return kind == SnapshotPart.HOLD_PAGE ? SPARE_HOLD_BYTES * count : 0;
+  }
+
+  private int getIdOffset(int slot) {
+    return (int) INTS.get(bytes, directoryStart + ENTRY_BYTES * slot);
+  }
+
+  private int getStart(int slot) {
+    return slot == 0 ? dataStart : getEnd(slot - 1);
+  }
+
+  private int getEnd(int slot) {
+    return (char) CHARS.get(bytes, directoryStart + ENTRY_BYTES * slot + Integer.BYTES);
+  }
+
+  private void setEnd(int slot, int end) {
+    CHARS.set(bytes, directoryStart + ENTRY_BYTES * slot + Integer.BYTES, (char) end);
+  }
+
+  private void setEntry(int slot, int idOffset, int end) {
+    INTS.set(bytes, directoryStart + ENTRY_BYTES * slot, idOffset);
+    setEnd(slot, end);
+  }
+
+  private void addToEnds(int fromSlot, int toSlot, int distance) {
+    for (int slot = fromSlot; distance != 0 && slot < toSlot; slot++) {
+      setEnd(slot, getEnd(slot) + distance);
+    }
+  }
+
+  /** Makes room for {@code recordCount} records of {@code byteCount} bytes, and for half more. */
+  private void reserveCapacity(int recordCount, int byteCount) {
+    int recordCapacity = Math.min(recordCount + recordCount / 2 + 1, MAX_RECORDS);
+    int spareBytes =
+        Math.min(
+            Math.ceilDiv(byteCount, recordCount) * (recordCapacity - recordCount),
+            byteCount / 2 + SPARE_HOLD_BYTES);
+    int byteCapacity = Math.min(byteCount + spareBytes, Character.MAX_VALUE);
+    if (ENTRY_BYTES * recordCapacity <= dataOffset && dataOffset + byteCapacity <= bytes.length) {
+      moveRecords(bytes, dataOffset);
+    } else {
+      reallocateArrays(recordCapacity, byteCapacity);
+    }
   }
 
   private void reallocateArrays(int recordCapacity, int byteCapacity) {
-    idOffsets = Arrays.copyOf(idOffsets, recordCapacity);
     ordinals = ordinals == null ? null : Arrays.copyOf(ordinals, recordCapacity);
-    offsets = Arrays.copyOf(offsets, recordCapacity + 1);
-    data = Arrays.copyOf(data, byteCapacity);
+    moveRecords(
+        new byte[ENTRY_BYTES * recordCapacity + byteCapacity], ENTRY_BYTES * recordCapacity);
+  }
+
+  /** Moves the directory to the start of {@code target}, and the records to its {@code offset}. */
+  private void moveRecords(byte[] target, int offset) {
+    System.arraycopy(bytes, directoryStart, target, 0, ENTRY_BYTES * count);
+    System.arraycopy(bytes, dataOffset + dataStart, target, offset, getByteCount());
+    bytes = target;
+    directoryStart = 0;
+    dataOffset = offset;
+    addToEnds(0, count, -dataStart);
+    dataEnd -= dataStart;
+    dataStart = 0;
   }
 }

@@ -5,6 +5,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Byte records sorted by {@link ReservationId}, packed into copy-on-write pages. New records have
@@ -18,8 +20,10 @@ final class RecordTable {
 
   private final SnapshotPart pageKind;
 
-  /** No page is empty. */
-  private final List<RecordPage> pages = new ArrayList<>(0);
+  // No page is empty. Most commands use only the last one, without the list's cache misses.
+  private final List<RecordPage> earlierPages = new ArrayList<>(0);
+  private @Nullable RecordPage lastPage;
+  private int pageCount;
 
   private int recordCount;
 
@@ -34,15 +38,28 @@ final class RecordTable {
     return recordCount;
   }
 
+  @Nullable RecordPage findLastPage() {
+    return lastPage;
+  }
+
   /** Adds a record whose {@code id} is higher than every other. */
   void appendRecord(long id, byte[] record) {
+    appendRecord(id, record, record.length);
+  }
+
+  /** Takes only the first {@code length} bytes of {@code record}. */
+  void appendRecord(long id, byte[] record, int length) {
     if (ReservationId.compareIds(id, lastId) <= 0) {
       throw new IllegalStateException("id " + id + " is not above " + getLastId());
     }
-    if (pages.isEmpty() || !pages.getLast().canAppend(id)) {
-      pages.add(new RecordPage(pageKind, id));
+    RecordPage page = lastPage;
+    if (page == null || !page.canAppend(id)) {
+      page = new RecordPage(pageKind, id);
+      insertPage(pageCount, page);
+    } else if (page.isFrozen()) {
+      page = getWritablePage(pageCount - 1);
     }
-    getWritablePage(pages.size() - 1).appendRecord(id, record);
+    page.appendRecord(id, record, length);
     lastId = id;
     recordCount++;
   }
@@ -50,17 +67,17 @@ final class RecordTable {
   /** Adds a record whose {@code id} has been removed. */
   void reinsertRecord(long id, byte[] record) {
     int pageIndex = Math.max(0, findPageIndex(id));
-    RecordPage page = pages.isEmpty() ? new RecordPage(pageKind, id) : pages.remove(pageIndex);
-    pages.addAll(pageIndex, page.insertRecord(id, record));
+    RecordPage page = pageCount == 0 ? new RecordPage(pageKind, id) : removePage(pageIndex);
+    insertPages(pageIndex, page.insertRecord(id, record));
     recordCount++;
   }
 
   /** Moves {@code reader} to the record {@code id}, and returns whether it exists. */
   boolean seekRecord(long id, ByteReader reader) {
     int pageIndex = findPageIndex(id);
-    int slot = pageIndex < 0 ? -1 : pages.get(pageIndex).findSlot(id);
+    int slot = pageIndex < 0 ? -1 : getPage(pageIndex).findSlot(id);
     if (slot >= 0) {
-      pages.get(pageIndex).seekRecord(slot, reader);
+      getPage(pageIndex).seekRecord(slot, reader);
     }
     return slot >= 0;
   }
@@ -71,9 +88,9 @@ final class RecordTable {
     RecordPage page = getWritablePage(pageIndex);
     page.replaceRecord(page.findSlot(id), record);
     if (page.isOversized()) {
-      pages.remove(pageIndex);
-      pages.addAll(pageIndex, page.splitPage());
-    } else if (pageIndex < pages.size() - 1) {
+      removePage(pageIndex);
+      insertPages(pageIndex, page.splitPage());
+    } else if (pageIndex < pageCount - 1) {
       compactPage(pageIndex);
     }
   }
@@ -82,24 +99,24 @@ final class RecordTable {
   long findNextId(long afterId) {
     int pageIndex = findPageIndex(afterId);
     if (pageIndex >= 0) {
-      RecordPage page = pages.get(pageIndex);
+      RecordPage page = getPage(pageIndex);
       int slot = page.findSlotAfter(afterId);
       if (slot < page.getCount()) {
         return page.getId(slot);
       }
     }
-    return pageIndex + 1 < pages.size() ? pages.get(pageIndex + 1).getId(0) : 0;
+    return pageIndex + 1 < pageCount ? getPage(pageIndex + 1).getId(0) : 0;
   }
 
   /** Removes the existing record {@code id}. */
   void removeRecord(long id) {
     int pageIndex = findPageIndex(id);
-    if (pages.get(pageIndex).getCount() == 1) {
-      pages.remove(pageIndex);
+    if (getPage(pageIndex).getCount() == 1) {
+      removePage(pageIndex);
     } else {
       RecordPage page = getWritablePage(pageIndex);
       page.removeRecord(page.findSlot(id));
-      if (pageIndex < pages.size() - 1) {
+      if (pageIndex < pageCount - 1) {
         compactPage(pageIndex);
       }
     }
@@ -113,13 +130,14 @@ final class RecordTable {
 
   /** Visits the {@code count} records with the highest ids, by ascending id. */
   void visitLastRecords(int count, RecordVisitor visitor) {
-    int pageIndex = pages.size();
+    int pageIndex = pageCount;
     int firstSlot = -count;
     while (firstSlot < 0) {
-      firstSlot += pages.get(--pageIndex).getCount();
+      firstSlot += getPage(--pageIndex).getCount();
     }
     ByteReader reader = new ByteReader();
-    for (RecordPage page : pages.subList(pageIndex, pages.size())) {
+    for (; pageIndex < pageCount; pageIndex++) {
+      RecordPage page = getPage(pageIndex);
       for (int slot = firstSlot; slot < page.getCount(); slot++) {
         visitor.visitRecord(page.getId(slot), page.seekRecord(slot, reader));
       }
@@ -129,8 +147,11 @@ final class RecordTable {
 
   /** Freezes the pages, and adds them to {@code parts}. */
   void capturePages(List<Snapshot> parts) {
-    pages.forEach(RecordPage::freezeRecords);
-    parts.addAll(pages);
+    for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+      RecordPage page = getPage(pageIndex);
+      page.freezeRecords();
+      parts.add(page);
+    }
   }
 
   /** Appends a page that {@link #capturePages} captured. */
@@ -140,7 +161,7 @@ final class RecordTable {
       throw new IllegalArgumentException(
           "a page's first id " + page.getBaseId() + " is not above " + lastId);
     }
-    pages.add(page);
+    insertPage(pageCount, page);
     lastId = page.getId(page.getCount() - 1);
     recordCount += page.getCount();
   }
@@ -153,7 +174,7 @@ final class RecordTable {
    * Keeps a page's heap close to its records' {@link MemoryModel modelled} size after a removal.
    */
   private void compactPage(int pageIndex) {
-    RecordPage page = pages.get(pageIndex);
+    RecordPage page = getPage(pageIndex);
     page.trimCapacity();
     if (page.isSparse()) {
       mergeWithNextPage(pageIndex);
@@ -164,18 +185,21 @@ final class RecordTable {
   }
 
   private void mergeWithNextPage(int pageIndex) {
-    if (pages.get(pageIndex).canMerge(pages.get(pageIndex + 1))) {
-      getWritablePage(pageIndex).appendPage(pages.remove(pageIndex + 1));
+    if (getPage(pageIndex).canMerge(getPage(pageIndex + 1))) {
+      getWritablePage(pageIndex).appendPage(removePage(pageIndex + 1));
     }
   }
 
   private int findPageIndex(long id) {
+    if (lastPage == null || ReservationId.compareIds(lastPage.getBaseId(), id) <= 0) {
+      return pageCount - 1;
+    }
     int low = 0;
-    int high = pages.size() - 1;
+    int high = pageCount - 2;
     // Most lookups are for a recent record.
     for (int step = 1; high - step + 1 > low; step *= 2) {
       int probed = high - step + 1;
-      if (ReservationId.compareIds(pages.get(probed).getBaseId(), id) <= 0) {
+      if (ReservationId.compareIds(getPage(probed).getBaseId(), id) <= 0) {
         low = probed + 1;
       } else {
         high = probed - 1;
@@ -183,7 +207,7 @@ final class RecordTable {
     }
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      if (ReservationId.compareIds(pages.get(middle).getBaseId(), id) <= 0) {
+      if (ReservationId.compareIds(getPage(middle).getBaseId(), id) <= 0) {
         low = middle + 1;
       } else {
         high = middle - 1;
@@ -193,11 +217,47 @@ final class RecordTable {
   }
 
   private RecordPage getWritablePage(int pageIndex) {
-    RecordPage page = pages.get(pageIndex);
-    RecordPage writable = page.getWritablePage();
-    if (!writable.equals(page)) {
-      pages.set(pageIndex, writable);
+    RecordPage page = getPage(pageIndex);
+    if (page.isFrozen()) {
+      page = page.copyPage();
+      if (pageIndex == pageCount - 1) {
+        lastPage = page;
+      } else {
+        earlierPages.set(pageIndex, page);
+      }
     }
-    return writable;
+    return page;
+  }
+
+  private RecordPage getPage(int pageIndex) {
+    return pageIndex == pageCount - 1
+        ? Objects.requireNonNull(lastPage)
+        : earlierPages.get(pageIndex);
+  }
+
+  private void insertPages(int pageIndex, List<RecordPage> pages) {
+    pages.reversed().forEach(page -> insertPage(pageIndex, page));
+  }
+
+  private void insertPage(int pageIndex, RecordPage page) {
+    if (pageIndex < pageCount) {
+      earlierPages.add(pageIndex, page);
+    } else {
+      if (lastPage != null) {
+        earlierPages.add(lastPage);
+      }
+      lastPage = page;
+    }
+    pageCount++;
+  }
+
+  private RecordPage removePage(int pageIndex) {
+    RecordPage removed = getPage(pageIndex);
+    if (pageIndex < --pageCount) {
+      earlierPages.remove(pageIndex);
+    } else {
+      lastPage = pageCount == 0 ? null : earlierPages.removeLast();
+    }
+    return removed;
   }
 }

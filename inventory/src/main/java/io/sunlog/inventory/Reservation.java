@@ -58,9 +58,14 @@ public record Reservation(
   }
 
   static Reservation readBodyFrom(ReservationKind kind, long id, ByteReader reader) {
+    return readBodyFrom(kind, id, reader, "");
+  }
+
+  static Reservation readBodyFrom(
+      ReservationKind kind, long id, ByteReader reader, String expectedBuyer) {
     int[] ticketStates = TicketStates.readPrefix(reader);
     int[] seats = reader.readSeats();
-    String buyer = reader.readText();
+    String buyer = reader.readText(expectedBuyer);
     long number = reader.readNumber();
     boolean isHold = kind == ReservationKind.HOLD;
     return new Reservation(

@@ -62,6 +62,20 @@ final class ReservationTable {
     updateBuyerIndex();
   }
 
+  @Nullable RecordPage findLastPage() {
+    return records.findLastPage();
+  }
+
+  /** Returns the first seat of the reservation {@code id}, or -1 if there is none. */
+  int findFirstSeat(long id, ByteReader reader) {
+    if (!records.seekRecord(id, reader)) {
+      return -1;
+    }
+    TicketStates.readPrefix(reader);
+    reader.readLength();
+    return reader.readNextSeat(0);
+  }
+
   boolean isEmpty() {
     return records.getRecordCount() == 0;
   }
@@ -91,7 +105,9 @@ final class ReservationTable {
     if (summary != null) {
       summary.addReservation(reservation);
     }
-    records.appendRecord(reservation.id(), encodeBody(reservation));
+    ByteWriter body = ByteWriter.getShared();
+    reservation.writeBodyTo(body);
+    records.appendRecord(reservation.id(), body.getArray(), body.getSize());
     modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
     countTicketStates(reservation.ticketStates(), 1);
     if (++unindexedCount >= MAX_UNINDEXED_COUNT) {
@@ -180,9 +196,16 @@ final class ReservationTable {
   }
 
   @Nullable Reservation findReservation(long id) {
+    return findReservation(id, "");
+  }
+
+  /** The result shares the string {@code expectedBuyer} if that is its buyer. */
+  @Nullable Reservation findReservation(long id, String expectedBuyer) {
     readCount++;
     ByteReader reader = new ByteReader();
-    return records.seekRecord(id, reader) ? Reservation.readBodyFrom(kind, id, reader) : null;
+    return records.seekRecord(id, reader)
+        ? Reservation.readBodyFrom(kind, id, reader, expectedBuyer)
+        : null;
   }
 
   long getLastId() {

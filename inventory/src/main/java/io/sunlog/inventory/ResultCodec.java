@@ -80,8 +80,24 @@ public final class ResultCodec {
       case Done _ -> ENCODED_DONE;
       case Rejected rejected ->
           Objects.requireNonNull(ENCODED_REJECTIONS.get(rejected.rejection()));
+      case Held held -> writeHeld(ByteWriter.getShared(), held).copyBytes();
+      case Sold sold -> writeSold(ByteWriter.getShared(), sold).copyBytes();
+      case Released released ->
+          writeReleased(ByteWriter.getShared().writeHeader(RELEASED), released).copyBytes();
       default -> writeResult(result);
     };
+  }
+
+  private static ByteWriter writeHeld(ByteWriter writer, Held held) {
+    return writer
+        .writeHeader(HELD)
+        .writeNumber(held.holdId())
+        .writeSeats(held.seats())
+        .writeNumber(held.expiresInSeconds());
+  }
+
+  private static ByteWriter writeSold(ByteWriter writer, Sold sold) {
+    return writer.writeHeader(SOLD).writeNumber(sold.orderId()).writeSeats(sold.seats());
   }
 
   private static byte[] writeResult(Result result) {
@@ -113,13 +129,8 @@ public final class ResultCodec {
               ByteWriter.startMessage(ABORTED)
                   .writeNumber(aborted.failedWrite())
                   .writeBytes(encodeResult(aborted.rejection()));
-          case Held held ->
-              ByteWriter.startMessage(HELD)
-                  .writeNumber(held.holdId())
-                  .writeSeats(held.seats())
-                  .writeNumber(held.expiresInSeconds());
-          case Sold sold ->
-              ByteWriter.startMessage(SOLD).writeNumber(sold.orderId()).writeSeats(sold.seats());
+          case Held held -> writeHeld(new ByteWriter(), held);
+          case Sold sold -> writeSold(new ByteWriter(), sold);
           case Result.Appended appended ->
               ByteWriter.startMessage(APPENDED).writeNumber(appended.lastIndex());
           case Result.IndexMismatch mismatch ->

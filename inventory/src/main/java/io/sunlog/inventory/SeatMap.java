@@ -100,6 +100,22 @@ final class SeatMap extends SeatSearch {
     undoLog = log;
   }
 
+  /** Reads the memory that a change of {@code seat} uses, and returns an arbitrary value. */
+  long prefetchSeat(int seat) {
+    int block = layout.findBlock(seat);
+    return getTakenBits(seat / Long.SIZE)
+        + counts[2 * layout.getSectionOfBlock(block)]
+        + (owners[block] == null ? 0 : 1)
+        + prefetchRunBound(block);
+  }
+
+  /** Follows {@link #prefetchSeat}. */
+  long prefetchOwner(int seat) {
+    int block = layout.findBlock(seat);
+    long[] blockOwners = owners[block];
+    return blockOwners == null ? 0 : blockOwners[seat - layout.getBlockStart(block)];
+  }
+
   SeatLayout getLayout() {
     return layout;
   }

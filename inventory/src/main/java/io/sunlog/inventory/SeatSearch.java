@@ -42,6 +42,10 @@ abstract class SeatSearch {
     System.arraycopy(previous.runBounds, 0, runBounds, 0, previous.runBounds.length);
   }
 
+  long prefetchRunBound(int block) {
+    return runBounds[block];
+  }
+
   /** Notes a change in {@code block}. With {@code freed}, a seat may have become available. */
   void invalidateBlock(int block, boolean freed) {
     if (freed) {

@@ -21,7 +21,7 @@ final class ExpiryScheduleTest {
   @ParameterizedTest
   @ValueSource(ints = {500, 20_000})
   void findsTheDueHoldsAfterRemovalsAndExtensions(int searchInterval) {
-    for (long id = 1; id <= 20_000; id++) {
+    for (long id = 1; id <= 40_000; id++) {
       addHold(id);
       Reservation removed = holds.remove(id - random.nextInt(random.nextBoolean() ? 5 : 12_000));
       if (removed != null) {

@@ -34,6 +34,16 @@ public interface StateMachine {
   byte[] apply(long index, long logTimeMillis, byte[] command);
 
   /**
+   * Announces {@code commands}, which {@link #apply} probably gets next, as the same arrays. The
+   * state machine may decode them and load their state into the processor's cache, where the misses
+   * of several commands can overlap. It must not change the state or throw, and no result may
+   * depend on it. The call holds no lock on a scope.
+   *
+   * @param scopes the {@link #getCommandScope} of each command
+   */
+  default void prefetchCommands(byte[][] commands, long[] scopes) {}
+
+  /**
    * Returns the answer to a resend of {@code command}, whose execution returned {@code
    * firstResult}, without changing the state. Override it to update a part of a result that ages,
    * such as a remaining time.

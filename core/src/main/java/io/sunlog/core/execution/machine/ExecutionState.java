@@ -5,7 +5,6 @@ import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
-import io.sunlog.core.model.log.CommandKinds;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.FeedRecordBuilder;
 import io.sunlog.core.model.log.LogEntry;
@@ -38,13 +37,15 @@ public final class ExecutionState {
   /** The commands whose state is loaded together. It must fit in the processor's cache. */
   private static final int GROUP_COMMAND_COUNT = 64;
 
-  /** A record, because the replica's compiler options make a capturing lambda slow to allocate. */
-  private record FirstExecution(
-      StateMachine stateMachine, long index, long logTimeMillis, byte[] command)
-      implements Supplier<byte[]> {
+  /** One instance serves all commands, since the replica's compiler options keep allocations. */
+  private final class FirstExecution implements Supplier<byte[]> {
+    long index;
+    long logTimeMillis;
+    byte[] command = NO_RESULT;
+
     @Override
     public byte[] get() {
-      return stateMachine.apply(index, logTimeMillis, command).clone();
+      return stateMachine.apply(index, logTimeMillis, command);
     }
   }
 
@@ -60,6 +61,7 @@ public final class ExecutionState {
   private final StateMachine stateMachine;
   private final ScopeLocks locks;
   private final FeedRecordBuilder feedRecord = new FeedRecordBuilder();
+  private final FirstExecution firstExecution = new FirstExecution();
   private @Nullable Pager pager;
 
   /** Whether an entry stops before a command that would block to load its units. */
@@ -271,50 +273,52 @@ public final class ExecutionState {
     Payload.Command[] payloads = new Payload.Command[count];
     long[] scopes = new long[count];
     int[] positions = new int[count];
+    byte[][] commands = new byte[count][];
     for (int offset = 0; offset < count && cursor.moveToNext(); offset++) {
       payloads[offset] = cursor.toPayload();
+      commands[offset] = payloads[offset].command();
       scopes[offset] = findScope(batch, cursor);
       positions[offset] = cursor.getPosition();
     }
     sessions.prefetchSessions(payloads);
+    stateMachine.prefetchCommands(commands, scopes);
     timer.startCommands();
     for (int offset = 0;
         offset < count
             && feedRecord.getSizeBytes() < maxResultBytes
             && !timer.hasCommandEndedSlice();
         offset++) {
+      byte[] command = commands[offset];
       if (defersLoads && pager != null && !pager.isScopeResident(scopes[offset])) {
-        missingUnits = pager.findCommandLoads(payloads[offset].command());
+        missingUnits = pager.findCommandLoads(command);
         if (!missingUnits.isEmpty()) {
-          pager.reserveForCommand(payloads[offset].command());
-          return;
+          pager.reserveForCommand(command);
+          break;
         }
       }
+      long estimateNanos = stateMachine.estimateCommandNanos(command);
+      timer.startCommand(estimateNanos);
       SessionTable.Execution execution;
       long appliedIndex = ScopeLocks.INCOMPLETE;
-      ScopeLocks.Stripe[] stripes =
-          locks.lockForCommand(scopes[offset], payloads[offset].command());
+      ScopeLocks.Stripe[] stripes = locks.lockForCommand(scopes[offset], command);
       try {
         execution = applyCommand(firstIndex + offset, entry.getLogTimeMillis(), payloads[offset]);
+        // The state machine may reuse the result's array once the lock is released.
+        feedRecord.addResult(execution.disposition(), execution.result());
+        if (outcomes != null) {
+          outcomes.addOutcome(positions[offset], createOutcome(execution));
+        }
         appliedIndex = firstIndex + offset;
       } finally {
-        ScopeLocks.unlockAfterCommand(stripes, appliedIndex);
+        locks.unlockAfterCommand(stripes, appliedIndex);
       }
       if (pager != null && execution.disposition() != AppliedEntry.Disposition.EXECUTED) {
         pager.evictUnits(); // Units were loaded for it, but the state machine has not run.
       }
       nextOrdinal++;
-      byte[] command = payloads[offset].command();
-      timer.recordCommand(
-          stateMachine.estimateCommandNanos(command) > 0
-              ? CommandKinds.ESTIMATED
-              : CommandKinds.computeKind(command),
-          execution);
-      feedRecord.addResult(execution.disposition(), execution.result());
-      if (outcomes != null) {
-        outcomes.addOutcome(positions[offset], createOutcome(execution));
-      }
+      timer.recordCommand(command, estimateNanos, execution);
     }
+    timer.finishCommands();
   }
 
   private void applyProtocolEntry(LogEntry entry) {
@@ -380,23 +384,24 @@ public final class ExecutionState {
           index,
           stateMachine.apply(idIndex, logTimeMillis, command));
     }
+    firstExecution.index = idIndex;
+    firstExecution.logTimeMillis = logTimeMillis;
+    firstExecution.command = command;
     SessionTable.Execution execution =
-        sessions.applyCommand(
-            index - movedOffset,
-            client,
-            new FirstExecution(stateMachine, idIndex, logTimeMillis, command));
+        sessions.applyCommand(index - movedOffset, client, firstExecution);
     if (execution.disposition() != AppliedEntry.Disposition.DUPLICATE) {
       return execution;
     }
     return new SessionTable.Execution(
         execution.disposition(),
         execution.index(),
-        stateMachine.refreshResult(logTimeMillis, command, execution.result()).clone());
+        stateMachine.refreshResult(logTimeMillis, command, execution.result()));
   }
 
   private static Outcome createOutcome(SessionTable.Execution execution) {
     return switch (execution.disposition()) {
-      case EXECUTED, DUPLICATE -> new Outcome.Written(execution.index(), execution.result());
+      case EXECUTED, DUPLICATE ->
+          new Outcome.Written(execution.index(), execution.result().clone());
       case SEQUENCE_REUSED -> new Outcome.SequenceReused();
       case SESSION_EXPIRED -> new Outcome.SessionExpired();
       case PROTOCOL ->

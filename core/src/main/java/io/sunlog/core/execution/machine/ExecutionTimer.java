@@ -6,6 +6,7 @@ import io.sunlog.core.model.log.CommandKinds;
 import io.sunlog.core.model.support.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +15,21 @@ public final class ExecutionTimer {
   /** Well below the silence after which followers suspect their leader. */
   private static final long SLICE_NANOS = 20 * Timeouts.MILLISECOND;
 
+  /** This many short commands share a reading of the clock, which takes 30 ns. */
+  private static final int MAX_UNTIMED_COUNT = 16;
+
   private final @Nullable LongSupplier clock;
   private long commandCount;
-  private volatile long publishedCommandCount;
+  private final AtomicLong publishedCommandCount = new AtomicLong();
   private volatile long queryNanos;
   private boolean sliced;
   private long startNanos;
 
-  /** When the last command ended, or its group began. */
+  /** When the last timed command ended, or its group began. */
   private long commandStartNanos;
+
+  /** The short commands since {@link #commandStartNanos}. */
+  private int untimedCount;
 
   private final @Nullable KindCost[] costsByKind = new KindCost[CommandKinds.COUNT];
   private final List<KindCost> costs = new ArrayList<>();
@@ -43,7 +50,7 @@ public final class ExecutionTimer {
 
   /** Returns the number of executed commands and queries. Any thread may call it. */
   public long getCommandCount() {
-    return publishedCommandCount;
+    return publishedCommandCount.get();
   }
 
   /** Returns the time that the executing thread has spent on queries. Any thread may call it. */
@@ -83,26 +90,65 @@ public final class ExecutionTimer {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the executing thread writes it.
   void recordQuery(long durationNanos) {
     queryNanos += durationNanos;
-    publishedCommandCount = ++commandCount;
+    publishedCommandCount.setRelease(++commandCount);
   }
 
-  void recordCommand(int kind, SessionTable.Execution execution) {
-    publishedCommandCount = ++commandCount;
+  /** Precedes a command for which the state machine estimates {@code estimateNanos}, or 0. */
+  void startCommand(long estimateNanos) {
+    if (!isShort(estimateNanos)) {
+      finishCommands();
+    }
+  }
+
+  void recordCommand(byte[] command, long estimateNanos, SessionTable.Execution execution) {
+    publishedCommandCount.setRelease(++commandCount);
     if (clock == null) {
       return;
     }
+    KindCost cost =
+        getCost(estimateNanos > 0 ? CommandKinds.ESTIMATED : CommandKinds.computeKind(command));
+    boolean executed = execution.disposition() == AppliedEntry.Disposition.EXECUTED;
+    if (executed) {
+      cost.addCommand(execution.result().length);
+    } else {
+      cost.addSuppressedCommand();
+    }
+    if (!executed) {
+      finishCommands();
+      commandStartNanos = readNanos();
+    } else if (!isShort(estimateNanos)) {
+      addElapsedTime(cost);
+    } else if (++untimedCount == MAX_UNTIMED_COUNT) {
+      finishCommands();
+    }
+  }
+
+  /** Measures the last short commands. */
+  void finishCommands() {
+    if (untimedCount > 0) {
+      untimedCount = 0;
+      addElapsedTime(getCost(CommandKinds.ESTIMATED));
+    }
+  }
+
+  /** The untimed commands may extend a slice by 1%. */
+  private static boolean isShort(long estimateNanos) {
+    return estimateNanos > 0 && estimateNanos <= SLICE_NANOS / 100 / MAX_UNTIMED_COUNT;
+  }
+
+  private void addElapsedTime(KindCost cost) {
+    long endNanos = readNanos();
+    cost.addNanos(endNanos - commandStartNanos);
+    commandStartNanos = endNanos;
+  }
+
+  private KindCost getCost(int kind) {
     KindCost cost = costsByKind[kind];
     if (cost == null) {
       cost = new KindCost(kind);
       costsByKind[kind] = cost;
       costs.add(cost);
     }
-    long endNanos = clock.getAsLong();
-    if (execution.disposition() == AppliedEntry.Disposition.EXECUTED) {
-      cost.addCommand(endNanos - commandStartNanos, execution.result().length);
-    } else {
-      cost.addSuppressedCommand();
-    }
-    commandStartNanos = endNanos;
+    return cost;
   }
 }

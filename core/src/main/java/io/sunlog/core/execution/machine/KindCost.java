@@ -37,8 +37,12 @@ public final class KindCost {
     suppressedCount++;
   }
 
-  void addCommand(long durationNanos, int resultBytes) {
+  void addCommand(int resultBytes) {
     commandCount++;
-    nanos += durationNanos + NANOS_PER_RESULT_BYTE * resultBytes;
+    nanos += NANOS_PER_RESULT_BYTE * resultBytes;
+  }
+
+  void addNanos(long durationNanos) {
+    nanos += durationNanos;
   }
 }

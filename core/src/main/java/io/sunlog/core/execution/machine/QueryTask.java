@@ -106,6 +106,7 @@ public final class QueryTask {
       return answerRemainingQueries(timer, maxQueryNanos);
     }
     answerGlobalQueries(timer, maxQueryNanos);
+    state.getLocks().addReader();
     runner.accept(
         () -> {
           try {
@@ -115,6 +116,8 @@ public final class QueryTask {
                 () -> {
                   throw e;
                 });
+          } finally {
+            state.getLocks().removeReader();
           }
         });
     return true;

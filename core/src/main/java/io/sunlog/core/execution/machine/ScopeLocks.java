@@ -3,6 +3,7 @@ package io.sunlog.core.execution.machine;
 import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
 
 /** The locks, striped by scope, that let other threads query a state while commands change it. */
@@ -61,6 +62,12 @@ final class ScopeLocks {
   private final Stripe[] stripes;
   private final Stripe[][] singleStripes;
 
+  /** The tasks that may be querying on other threads. Only the state's owner raises it. */
+  private final AtomicInteger readerCount = new AtomicInteger();
+
+  /** Whether the present command holds the locks of its stripes. */
+  private boolean commandLocked;
+
   ScopeLocks(StateMachine stateMachine) {
     this.stateMachine = stateMachine;
     stripes = new Stripe[stateMachine.supportsConcurrentQueries() ? CONCURRENT_STRIPE_COUNT : 1];
@@ -73,14 +80,30 @@ final class ScopeLocks {
     return stripes.length;
   }
 
-  /** Locks all stripes whose queries {@code command} can affect, and returns them. */
+  /** The state's owner calls it before it passes queries to another thread. */
+  void addReader() {
+    readerCount.incrementAndGet();
+  }
+
+  /** That thread calls it after its last use of the state. */
+  void removeReader() {
+    readerCount.decrementAndGet();
+  }
+
+  /**
+   * Returns all stripes whose queries {@code command} can affect. It locks them only if there is a
+   * reader, because a lock waits for all earlier stores of its thread.
+   */
   Stripe[] lockForCommand(long scope, byte[] command) {
     Stripe[] locked =
         scope == StateMachine.GLOBAL_SCOPE
             ? findStripes(SplitScopes.listScopes(stateMachine, command))
             : singleStripes[getStripe(scope).number];
-    for (Stripe stripe : locked) {
-      stripe.acquireLock();
+    commandLocked = readerCount.get() > 0;
+    if (commandLocked) {
+      for (Stripe stripe : locked) {
+        stripe.acquireLock();
+      }
     }
     return locked;
   }
@@ -102,10 +125,12 @@ final class ScopeLocks {
   }
 
   /** Unlocks the stripes of the command at {@code index}, which may be {@link #INCOMPLETE}. */
-  static void unlockAfterCommand(Stripe[] locked, long index) {
+  void unlockAfterCommand(Stripe[] locked, long index) {
     for (Stripe stripe : locked) {
       stripe.lastIndex = index;
-      stripe.releaseLock();
+      if (commandLocked) {
+        stripe.releaseLock();
+      }
     }
   }
 

@@ -139,9 +139,17 @@ final class Session {
     return getUsedBytes() + (long) resultCount * (RESULT_OVERHEAD_BYTES - HEADER_BYTES);
   }
 
-  /** Reads the memory that {@link #addResult} changes, and returns an arbitrary value. */
-  long prefetchResults() {
-    return captureCount + lastSequence + records[records.length / 2];
+  /** Reads each cache line of this object, and returns an arbitrary value. */
+  long prefetchFields() {
+    return issueIndex + lastSequence + (skipped.isEmpty() ? 0 : 1);
+  }
+
+  /** Reads the records that {@link #addResult} uses, and returns an arbitrary value. */
+  int prefetchResults() {
+    int last = records.length - 1;
+    return records[Math.min(last, startOffset + HEADER_BYTES)]
+        + records[Math.min(last, (startOffset + endOffset) / 2)]
+        + records[Math.min(last, endOffset + HEADER_BYTES)];
   }
 
   @Nullable Result findResult(long sequence) {

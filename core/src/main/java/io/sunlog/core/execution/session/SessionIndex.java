@@ -20,6 +20,7 @@ final class SessionIndex {
   private static final int MAX_DOUBLED_BUCKET_COUNT = 1 << 16;
 
   private static final int FINAL_BUCKET_COUNT = 1 << 21;
+  private static final int PREFETCHED_LINK_COUNT = 2;
   private static final int PAGE_BITS = 10;
   private static final int PAGE_SLOTS = 1 << PAGE_BITS;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -45,7 +46,7 @@ final class SessionIndex {
 
   /** Returns the slot of {@code id} and makes it the newest, or returns {@link #NO_SLOT}. */
   int useId(ClientId id) {
-    int slot = getFirstCandidate(id);
+    int slot = buckets[getBucket(id)];
     while (slot != NO_SLOT
         && (getField(slot, RANDOM_BITS) != id.randomBits()
             || getField(slot, ISSUE_INDEX) != id.issueIndex())) {
@@ -63,16 +64,35 @@ final class SessionIndex {
     appendToOrder(slot);
   }
 
-  /** Returns the slot that {@link #useId} examines first, or {@link #NO_SLOT}. */
-  int getFirstCandidate(ClientId id) {
-    return buckets[getBucket(id.issueIndex(), id.randomBits())];
+  int getBucket(ClientId id) {
+    return getBucket(id.issueIndex(), id.randomBits());
   }
 
-  /** Reads the records that a use of {@code slot} changes, and returns an arbitrary value. */
-  long prefetchRecords(int slot) {
-    return getField(Math.max(0, getLink(slot, OLDER)), NEWER)
-        + getField(Math.max(0, getLink(slot, NEWER)), OLDER)
-        + getField(slot, ISSUE_INDEX);
+  /**
+   * Replaces the {@code count} buckets in {@code slots} with the probable slots of the ids that
+   * have {@code randomBits}. It reads the records that their use changes, and returns an arbitrary
+   * value.
+   */
+  long prefetchRecords(int[] slots, long[] randomBits, int count) {
+    for (int i = 0; i < count; i++) {
+      slots[i] = Math.max(0, buckets[slots[i]]);
+    }
+    for (int step = 0; step < PREFETCHED_LINK_COUNT; step++) {
+      for (int i = 0; i < count; i++) {
+        int slot = slots[i];
+        // A branch on the loaded bits would be mispredicted, and discard the following loads.
+        int mismatch = Long.signum(getField(slot, RANDOM_BITS) ^ randomBits[i]) & 1;
+        slots[i] = slot + mismatch * (Math.max(0, getLink(slot, NEXT_IN_BUCKET)) - slot);
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum +=
+          getField(Math.max(0, getLink(slots[i], OLDER)), NEWER)
+              + getField(Math.max(0, getLink(slots[i], NEWER)), OLDER)
+              + getField(slots[i], ISSUE_INDEX);
+    }
+    return sum;
   }
 
   /** Adds the absent {@code id} as the newest. Its slot is a freed one, or the next unused one. */

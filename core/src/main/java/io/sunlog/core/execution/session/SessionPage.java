@@ -16,8 +16,6 @@ final class SessionPage implements Snapshot {
   /** A length byte, and a session with two usual results. */
   static final int CELL_BYTES = 128;
 
-  private static final int CACHE_LINE_BYTES = 64;
-
   /** The length byte of a cell whose slot is free or has an object. */
   private static final byte EMPTY_CELL = 0;
 
@@ -41,8 +39,9 @@ final class SessionPage implements Snapshot {
 
   /** Returns null for a free slot, the slot's object, or {@code buffer} with its cell's content. */
   @Nullable Session readSession(int offset, Session buffer) {
-    if (cells[offset * CELL_BYTES] == EMPTY_CELL) {
-      return objects == null ? null : objects[offset];
+    Session object = findObject(offset);
+    if (object != null || cells[offset * CELL_BYTES] == EMPTY_CELL) {
+      return object;
     }
     buffer.decodeFrom(cells, offset * CELL_BYTES + 1, cells[offset * CELL_BYTES]);
     return buffer;
@@ -58,18 +57,21 @@ final class SessionPage implements Snapshot {
     if (referenced && objects == null) {
       objects = new Session[SLOT_COUNT];
     }
-    if (objects != null) {
+    // A store of a reference costs the collector's barrier, even if it changes nothing.
+    if (objects != null && (referenced || objects[offset] != null)) {
       objects[offset] = referenced ? session : null;
     }
     return referenced;
   }
 
-  /** Reads the memory that a use of a slot changes, and returns an arbitrary value. */
-  long prefetchSession(int offset) {
-    Session object = objects == null ? null : objects[offset];
-    return object == null
-        ? cells[offset * CELL_BYTES] + cells[offset * CELL_BYTES + CACHE_LINE_BYTES]
-        : cells[offset * CELL_BYTES] + object.prefetchResults();
+  @Nullable Session findObject(int offset) {
+    return objects == null ? null : objects[offset];
+  }
+
+  /** Reads each cache line of a cell, and returns an arbitrary value. */
+  int prefetchCell(int offset) {
+    int start = offset * CELL_BYTES;
+    return cells[start] + cells[start + CELL_BYTES / 2] + cells[start + CELL_BYTES - 1];
   }
 
   /** Writes each slot for {@link SessionScanner}. */
@@ -77,7 +79,7 @@ final class SessionPage implements Snapshot {
   public void writeTo(DataOutputStream output) throws IOException {
     for (int offset = 0; offset < slotCount; offset++) {
       int length = cells[offset * CELL_BYTES];
-      Session object = objects == null ? null : objects[offset];
+      Session object = findObject(offset);
       output.writeBoolean(length != EMPTY_CELL || object != null);
       if (object != null) {
         object.writeTo(output);

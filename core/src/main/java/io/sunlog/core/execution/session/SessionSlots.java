@@ -62,8 +62,28 @@ final class SessionSlots {
     return getPage(pageIndex).readSession(slot % PAGE_SLOTS, buffer);
   }
 
-  long prefetchSession(int slot) {
-    return getPage(slot / PAGE_SLOTS).prefetchSession(slot % PAGE_SLOTS);
+  /** Reads the memory that a use of {@code slots} changes, and returns an arbitrary value. */
+  long prefetchSessions(int[] slots, int count) {
+    SessionPage[] slotPages = new SessionPage[count];
+    for (int i = 0; i < count; i++) {
+      slotPages[i] = getPage(slots[i] / PAGE_SLOTS);
+    }
+    @Nullable Session[] objects = new Session[count];
+    for (int i = 0; i < count; i++) {
+      objects[i] = slotPages[i].findObject(slots[i] % PAGE_SLOTS);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      Session object = objects[i];
+      sum +=
+          object == null
+              ? slotPages[i].prefetchCell(slots[i] % PAGE_SLOTS)
+              : object.prefetchFields();
+    }
+    for (Session object : objects) {
+      sum += object == null ? 0 : object.prefetchResults();
+    }
+    return sum;
   }
 
   /**

@@ -30,6 +30,8 @@ public final class SessionTable {
   /** Marks the ids that occupy free slots during a restore. No client has a negative one. */
   private static final long PLACEHOLDER_ISSUE_INDEX = -1;
 
+  private static final int MAX_PREFETCH_COUNT = 256;
+
   private static final int RADIX_BITS = 13;
   private static final int RADIX = 1 << RADIX_BITS;
 
@@ -70,6 +72,9 @@ public final class SessionTable {
   private long oldResultEntryCount;
   private boolean keepsSkippedSequences = true;
   private boolean ignoresSkippedIndexes = true;
+
+  private final int[] prefetchedSlots = new int[MAX_PREFETCH_COUNT];
+  private final long[] prefetchedBits = new long[MAX_PREFETCH_COUNT];
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedSum;
@@ -116,28 +121,30 @@ public final class SessionTable {
   }
 
   /**
-   * Loads the sessions of {@code payloads} into the processor's cache. In these short loops their
-   * cache misses overlap, whereas {@link #applyCommand} would wait for one after another.
+   * Loads the sessions of {@code payloads} into the processor's cache. Each of the loops follows
+   * one reference for all sessions, so their cache misses overlap, whereas {@link #applyCommand}
+   * would wait for one after another.
    */
   public void prefetchSessions(Payload[] payloads) {
-    int[] candidates = new int[payloads.length];
-    int candidateCount = 0;
-    for (Payload payload : payloads) {
-      if (payload instanceof Payload.ClientCommand command && slots.getSlotCount() > 0) {
-        candidates[candidateCount++] = Math.max(0, slotsById.getFirstCandidate(command.clientId()));
+    if (slots.getSlotCount() == 0) {
+      return;
+    }
+    int count = 0;
+    for (int i = 0; i < payloads.length && count < MAX_PREFETCH_COUNT; i++) {
+      if (payloads[i] instanceof Payload.ClientCommand command) {
+        prefetchedSlots[count] = slotsById.getBucket(command.clientId());
+        prefetchedBits[count++] = command.clientId().randomBits();
       }
     }
-    long sum = 0;
-    for (int i = 0; i < candidateCount; i++) {
-      sum += slotsById.prefetchRecords(candidates[i]);
-    }
-    for (int i = 0; i < candidateCount; i++) {
-      sum += slots.prefetchSession(candidates[i]);
-    }
-    prefetchedSum = sum;
+    prefetchedSum =
+        slotsById.prefetchRecords(prefetchedSlots, prefetchedBits, count)
+            + slots.prefetchSessions(prefetchedSlots, count);
   }
 
-  /** Applies the entry at {@code index}; {@code executor} runs only for a first execution. */
+  /**
+   * Applies the entry at {@code index}; {@code executor} runs only for a first execution, whose
+   * result is then the array that it has returned.
+   */
   public Execution applyCommand(
       long index, Payload.ClientCommand command, Supplier<byte[]> executor) {
     int slot = slotsById.useId(command.clientId());
