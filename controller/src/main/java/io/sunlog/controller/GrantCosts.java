@@ -18,6 +18,9 @@ final class GrantCosts {
 
   private static final double MAX_PRIOR_READ_COUNT = 4;
 
+  /** Up to this many reads a second, a region has too few writes to share any log entry. */
+  private static final double MAX_UNBATCHED_READ_RATE = 500;
+
   /** The region that should hold a scope, and the gain for each of the scope's operations. */
   record Offer(int region, double gainMs) {
     static final Offer NONE = new Offer(Regions.NO_REGION, 0);
@@ -58,6 +61,14 @@ final class GrantCosts {
 
   Holders getHolders() {
     return holders;
+  }
+
+  /**
+   * Returns the factor by which the load of {@code region} raises the cost of one more grant. Each
+   * grant's writes form entries of their own, which every replica stores and applies.
+   */
+  double computeLoadFactor(int region) {
+    return Math.max(1, readRates[region] / MAX_UNBATCHED_READ_RATE);
   }
 
   /** Returns whether a grant has lost its use, or a new one would serve its reads much sooner. */

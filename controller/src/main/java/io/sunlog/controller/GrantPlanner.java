@@ -173,7 +173,7 @@ final class GrantPlanner {
       GrantQueue queue = queues.get(nextQueue);
       int grantCount = openGrantCount + requests.size();
       int size = nextQueue % 2 == 1 ? BUSY_GRANT_SIZE : Grant.MAX_SCOPE_COUNT;
-      if (grantCount < Grant.MAX_OPEN_COUNT && queue.isDue(size, grantCount)) {
+      if (grantCount < Grant.MAX_OPEN_COUNT && queue.isDue(size, grantCount, costs)) {
         visitedCount += Math.min(size, queue.getLength());
         GrantRequest request = queue.removeRequest(size, costs);
         if (request != null) {
@@ -245,7 +245,9 @@ final class GrantPlanner {
     if (scope.queue != null) {
       scope.queue.updateLossRate(scope, offer.gainMs());
     } else if (offer.region() != Regions.NO_REGION) {
-      boolean small = scope.isBusy() && openGrantCount < MAX_GRANT_COUNT_FOR_SMALL_GRANTS;
+      boolean small =
+          scope.isBusy(costs.computeLoadFactor(offer.region()))
+              && openGrantCount < MAX_GRANT_COUNT_FOR_SMALL_GRANTS;
       queues.get(ScopeProfile.getClassIndex(offer.region(), small)).addScope(scope, offer.gainMs());
     }
   }

@@ -49,10 +49,11 @@ final class GrantQueue {
     waitSeconds += scopes.isEmpty() ? 0 : elapsedSeconds;
   }
 
-  boolean isDue(int grantSize, int openGrantCount) {
+  boolean isDue(int grantSize, int openGrantCount, GrantCosts costs) {
     return scopes.size() >= grantSize
         || waitSeconds >= MAX_WAIT_SECONDS
-        || lossMs >= Math.scalb(BASE_COST_MS, openGrantCount / GRANTS_PER_COST_DOUBLING);
+        || lossMs / costs.computeLoadFactor(region)
+            >= Math.scalb(BASE_COST_MS, openGrantCount / GRANTS_PER_COST_DOUBLING);
   }
 
   int getLength() {

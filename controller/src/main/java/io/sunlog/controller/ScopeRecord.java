@@ -94,7 +94,11 @@ final class ScopeRecord {
   }
 
   boolean isBusy() {
-    return getRate() >= MIN_BUSY_RATE;
+    return isBusy(1);
+  }
+
+  boolean isBusy(double loadFactor) {
+    return getRate() >= MIN_BUSY_RATE * loadFactor;
   }
 
   @Nullable GrantRecord getOpenGrant() {

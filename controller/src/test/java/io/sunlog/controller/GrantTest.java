@@ -41,6 +41,16 @@ final class GrantTest {
     }
   }
 
+  @Test
+  void highRateIsServedByFewGrants() {
+    simulation.runPhase(SALES.getFirst().withDuration(15).scaleRate(12.5));
+    scopes.openSales("tokyo");
+    simulation.runPhase(SALES.get(1).withDuration(5).scaleRate(12.5));
+
+    assertCatalogsAreHeld("tokyo", 0.99);
+    assertThat(scopes.listGrants()).hasSizeLessThan(32);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"tokyo-2", "seoul-1", "frankfurt-1", "london-1", "virginia-1"})
   void leadsFromTheLargerOfTwoSalesAndGrantsTheOther(String firstLeader) {
