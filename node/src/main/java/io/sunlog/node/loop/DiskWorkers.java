@@ -36,7 +36,10 @@ public final class DiskWorkers {
   private static final long FEED_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** All replicas compress a segment at the same time, so each takes only a part of a core. */
-  private static final long BLOCK_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long COMPRESSION_PAUSE_NANOS = Duration.ofMillis(8).toNanos();
+
+  /** After a pause, the compressor's tables are in no cache. This many blocks take about 3 ms. */
+  private static final int BLOCKS_PER_PAUSE = 8;
 
   private static final long COMPRESSION_POLL_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -60,6 +63,9 @@ public final class DiskWorkers {
   private final AtomicBoolean commitThreadIdle = new AtomicBoolean();
   private final Thread commitThread;
   private volatile boolean stopping;
+
+  /** Only the compressing thread uses it. */
+  private long compressedBlockCount;
 
   /** Both sinks are called on the workers' threads. */
   public DiskWorkers(
@@ -192,8 +198,14 @@ public final class DiskWorkers {
   }
 
   private void compressFeed() throws IOException {
-    boolean found = storage.compressFeedSegment(() -> parkUnlessStopping(BLOCK_INTERVAL_NANOS));
-    parkUnlessStopping(found ? BLOCK_INTERVAL_NANOS : COMPRESSION_POLL_NANOS);
+    boolean found = storage.compressFeedSegment(this::countCompressedBlock);
+    parkUnlessStopping(found ? COMPRESSION_PAUSE_NANOS : COMPRESSION_POLL_NANOS);
+  }
+
+  private void countCompressedBlock() {
+    if (++compressedBlockCount % BLOCKS_PER_PAUSE == 0) {
+      parkUnlessStopping(COMPRESSION_PAUSE_NANOS);
+    }
   }
 
   private void parkUnlessStopping(long nanos) {
