@@ -55,6 +55,9 @@ final class ResultDispatcher {
   private boolean answerDiscarded;
   private boolean outcomeCounted;
 
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the loads.
+  private long prefetchedBytes;
+
   ResultDispatcher(GatewayIntake intake, ChannelHost host) {
     this.intake = intake;
     this.host = host;
@@ -178,6 +181,8 @@ final class ResultDispatcher {
       if (queued.waiters().isAbandoned(queued.results().getPosition(offset))) {
         abandonedCount += offset == 0 ? queued.results().getCount() : 0;
       }
+      // In this short loop, the cache misses for another thread's results overlap.
+      prefetchedBytes = offset == 0 ? queued.results().countResultBytes() : 0;
       try {
         while (offset < queued.results().getCount() && !yielded) {
           deliverResult(queued, offset++);
@@ -247,10 +252,7 @@ final class ResultDispatcher {
     if (results.getCount() == 0) {
       return;
     }
-    long sizeBytes = 0;
-    for (int offset = 0; offset < results.getCount(); offset++) {
-      sizeBytes += results.getResultBytes(offset);
-    }
+    long sizeBytes = results.countResultBytes();
     intake.queuedResultBytes.addBytes(sizeBytes);
     synchronized (this) {
       queue.addLast(new QueuedResults(waiters, results, 0, sizeBytes));

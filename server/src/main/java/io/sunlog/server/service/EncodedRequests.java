@@ -51,6 +51,10 @@ public final class EncodedRequests {
 
   private final byte[] bytes;
   private final RequestBatch header;
+
+  /** A builder has a field for each operation, and is larger than a parsed request. */
+  private final Request.Builder builder = Request.newBuilder();
+
   private int requestCount;
 
   /** Throws {@link IOException} if the outer fields of {@code bytes} are malformed. */
@@ -164,9 +168,11 @@ public final class EncodedRequests {
   /** Throws {@link UncheckedIOException} if the request is malformed. */
   Request parseRequest(Slice slice) {
     try {
-      return Request.parser().parseFrom(bytes, slice.offset(), slice.length());
+      return builder.mergeFrom(bytes, slice.offset(), slice.length()).build();
     } catch (IOException e) {
       throw new MalformedRequestException(e);
+    } finally {
+      builder.clear();
     }
   }
 

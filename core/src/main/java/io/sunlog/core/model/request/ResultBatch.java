@@ -48,6 +48,15 @@ public final class ResultBatch {
     return outcomes[offset] instanceof Outcome.Written written ? written.result().length : 0;
   }
 
+  /** Returns the size of all results. */
+  public long countResultBytes() {
+    long sizeBytes = 0;
+    for (int offset = 0; offset < count; offset++) {
+      sizeBytes += getResultBytes(offset);
+    }
+    return sizeBytes;
+  }
+
   /** Returns the size of the queries' results. */
   public long countAnswerBytes() {
     long sizeBytes = 0;
