@@ -7,7 +7,9 @@ import io.sunlog.core.consensus.lease.Leases;
 import io.sunlog.core.consensus.replication.Replicator;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.clock.ClockSample;
+import io.sunlog.core.model.log.IdleLogTime;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.CommitGuard;
 import io.sunlog.core.recovery.PeerWatermarks;
@@ -133,6 +135,7 @@ record HeartbeatExchange(
         return;
       }
       reporter.versions().handleReport(sender, reply.versions());
+      forwardLeaderLogTime(sender, reply);
 
       peers.observeOwnLog(log.getLastIndex(), log.getCommitIndex(), log.getLogTimeMillis());
       revertDetector.recordReply(sender, reply);
@@ -156,28 +159,40 @@ record HeartbeatExchange(
         && heartbeat.term() == terms.getTerm()
         && !leaderRole.isLeading()) {
       log.recordLeaderLogTime(heartbeat.leaderLogTimeMillis());
+      log.recordLeaderTimeAt(heartbeat.lastPosition(), heartbeat.leaderLogTimeMillis());
     }
     long peerMillis = peers.recordLastPosition(sender, senderBootId, heartbeat.lastPosition());
     boolean fromLeader = sender == terms.getLeader();
     if (peerMillis != ReportedLogTimes.UNKNOWN
         && heartbeat.lastPosition().equals(log.getLastPosition())
         && (fromLeader || !terms.hasRecentLeaderMessage())) {
-      log.adoptLogTime(fromLeader ? peerMillis : boundLogTime(sender, peerMillis), fromLeader);
+      // A follower's clock may be fast, so its time counts only as far as f + 1 peers report it.
+      log.adoptLogTime(
+          fromLeader ? peerMillis : peers.getLogTimes().findSharedLogTime(log.getLastPosition()),
+          fromLeader);
     }
   }
 
-  /**
-   * Returns the log time that the follower {@code sender} proves with its {@code peerMillis}. Its
-   * clock may be fast, so the time since it last heard a leader counts only as far as {@code f + 1}
-   * peers report it.
-   */
-  private long boundLogTime(int sender, long peerMillis) {
-    long sharedMillis = peers.getLogTimes().findSharedLogTime(log.getLastPosition());
-    long silenceNanos = peers.getLeaderSilenceNanos(sender);
-    // A reply reports no longer silence than this.
-    return silenceNanos < Timeouts.MAX_LEASE_NANOS
-        ? Math.max(sharedMillis, peerMillis - Math.ceilDiv(silenceNanos, Timeouts.MILLISECOND))
-        : sharedMillis;
+  /** On an idle log, a restarted {@code peer} without a leader has no other source of log time. */
+  private void forwardLeaderLogTime(int peer, Message.HeartbeatReply reply) {
+    Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    IdleLogTime time = log.findLeaderTime();
+    if (time != null
+        && heartbeat != null
+        && heartbeat.leader() == Membership.NO_REPLICA
+        && heartbeat.lastPosition().equals(time.lastPosition())
+        && reply.versions().supported().protocol() >= Message.LeaderLogTime.FIRST_PROTOCOL) {
+      context.sendMessage(
+          peer, new Message.LeaderLogTime(time.lastPosition(), time.logTimeMillis()));
+    }
+  }
+
+  void handleLeaderLogTime(int sender, Message.LeaderLogTime time) {
+    if (recovery.getEpochGuard().sharesHistoryWith(sender)
+        && time.lastPosition().equals(log.getLastPosition())) {
+      log.recordLeaderTimeAt(time.lastPosition(), time.logTimeMillis());
+      log.adoptLogTime(time.logTimeMillis(), false);
+    }
   }
 
   private void sendHeartbeat() {
@@ -185,6 +200,9 @@ record HeartbeatExchange(
     terms.setLeaseNanos(computeLeaseNanos());
     Message.Heartbeat heartbeat = reporter.createHeartbeat();
     context.multicastMessage(context.getPeerSet(), heartbeat);
+    if (leaderRole.isLeading()) {
+      log.recordLeaderTimeAt(log.getLastPosition(), log.getConfirmedLogTimeMillis());
+    }
     recovery.getWitnesses().recordSentHeartbeat(heartbeat);
     peers.recordOwnLoad(heartbeat.telemetry().load());
     leases.recordHeartbeat(leaderRole.renewGrants());

@@ -396,7 +396,7 @@ public final class Applier {
     return executor
         .captureStateMachine()
         .withLostIndexes(state.getLostIndexes())
-        .advanceLogTime(log.getLogTimeMillis());
+        .advanceLogTime(log.getContinuationLogTimeMillis());
   }
 
   /** Returns whether another flush would queue or resume an entry, or run a deferred action. */

@@ -167,7 +167,9 @@ public final class RecoveryTakeover {
         LogEntry.create(
                 IndexRanges.chooseStart(lastIndex, context.getRandom()),
                 term,
-                tail.isEmpty() ? log.getLogTimeMillis() : tail.getFirst().getLogTimeMillis(),
+                tail.isEmpty()
+                    ? log.getContinuationLogTimeMillis()
+                    : tail.getFirst().getLogTimeMillis(),
                 new Payload.Recovery(commitIndex, lastIndex - commitIndex, renumbered))
             .withWallTime(context.getWallTimeMillis());
     List<LogEntry> entries = new ArrayList<>(List.of(recoveryEntry));

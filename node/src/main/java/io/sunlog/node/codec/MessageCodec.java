@@ -132,7 +132,8 @@ public final class MessageCodec {
             Message.DigestRequest.class,
             Message.DigestReply.class,
             Message.LogFragmentRequest.class,
-            Message.LogFragment.class));
+            Message.LogFragment.class,
+            Message.LeaderLogTime.class));
   }
 
   /** Adds the types that have an encoding of their own. */

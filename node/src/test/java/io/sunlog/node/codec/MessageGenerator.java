@@ -140,6 +140,7 @@ public final class MessageGenerator {
             random.nextInt(1 << 16),
             random.nextInt(),
             new byte[random.nextInt(Message.LogFragment.MAX_BYTES + 1)]),
+        new Message.LeaderLogTime(nextPosition(), nextCount()),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.LinkProbeRequest(
             random.nextLong(), 1 << nextReplica(), random.nextInt(1 << 20)),

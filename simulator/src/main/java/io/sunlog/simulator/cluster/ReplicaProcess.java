@@ -155,6 +155,10 @@ final class ReplicaProcess implements Effects {
     return replica.getStatus();
   }
 
+  long captureLogTimeMillis() {
+    return replica.captureStateMachine().logTimeMillis();
+  }
+
   @Nullable Pager getPager() {
     return replica.getPager();
   }

@@ -120,6 +120,11 @@ public final class SimulatedReplica {
     return Objects.requireNonNull(getRunningProcess().getPager());
   }
 
+  /** Returns the log time that a backup of the running process would have. */
+  public long captureLogTimeMillis() {
+    return getRunningProcess().captureLogTimeMillis();
+  }
+
   /** Evicts every event from the memory of the running process. */
   public void evictState() {
     getRunningProcess().evictState(/* spills= */ false);

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The duration of a hold on three replicas, through failovers and with wrong clocks. */
 class LogTimeTest extends Scenario {
@@ -104,8 +103,8 @@ class LogTimeTest extends Scenario {
     assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
   }
 
+  /** WRONG-491. */
   @Test
-  @ExpectedToFail(value = "WRONG-491", withExceptions = AssertionError.class)
   void fastFollowerThatReturnsFromAPartitionShortensNoHold() {
     restartSuccessorAfterGatewayPartition(10);
 
@@ -117,6 +116,32 @@ class LogTimeTest extends Scenario {
     restartSuccessorAfterGatewayPartition(0);
 
     assertHeldUntil(holdNanos + ofSeconds(TTL_SECONDS).toNanos());
+  }
+
+  @Test
+  void leadersLogTimeSurvivesALongOutageOnOneFollower() {
+    cluster.runFor(ofSeconds(15));
+    network.dropMessages(isFrom(GATEWAY).and(hasType(Message.VoteRequest.class)));
+    applyToReplicas(SimulatedReplica::killProcess, LEADER, SUCCESSOR);
+    cluster.runFor(ofSeconds(5));
+
+    applyToReplicas(SimulatedReplica::startProcess, LEADER, SUCCESSOR);
+    cluster.runFor(ofSeconds(16));
+
+    assertThat(readSeat(GATEWAY, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @Test
+  void backupOfAFastFollowerOmitsItsGainInAPartition() {
+    cluster.runFor(ofSeconds(1));
+    isolateReplica(GATEWAY);
+    accelerateClocks(10, GATEWAY);
+    cluster.runFor(ofSeconds(20));
+    network.releaseAllRules();
+    cluster.runFor(ofMillis(300));
+
+    assertThat(getReplica(GATEWAY).captureLogTimeMillis())
+        .isLessThan(getReplica(LEADER).captureLogTimeMillis() + 500);
   }
 
   @Test

@@ -27,6 +27,7 @@ public sealed interface Message {
       case Offer(TransferObject.ProxyResult _) -> Lane.DATA;
       case TransferMessage _, LogChunk _, FeedMessage _ -> Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
+      case LeaderLogTime _ -> Lane.CONTROL;
       case TransferReport _, LogFragmentRequest _, LogFragment _ -> Lane.CONTROL;
       case ReleaseRequest _, Release _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
@@ -135,6 +136,14 @@ public sealed interface Message {
       long unreachableLogTimeMillis,
       @Wire.Signed long wallTimeMillis)
       implements Message {}
+
+  /**
+   * Forwards a log time that a leader had at {@code lastPosition}, to a peer that has no leader.
+   * Unlike the sender's own log time, it includes nothing that the sender's clock has gained.
+   */
+  record LeaderLogTime(LogPosition lastPosition, long logTimeMillis) implements Message {
+    public static final int FIRST_PROTOCOL = 5;
+  }
 
   /**
    * Asks for a vote in {@code term}.

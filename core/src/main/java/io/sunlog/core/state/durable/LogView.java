@@ -96,6 +96,12 @@ public sealed interface LogView permits ReplicatedLog {
   /** Returns the log time less any gain for which {@link #getLogTimeMillis} still stands still. */
   long getCorrectedLogTimeMillis();
 
+  /**
+   * Returns the log time from which a restore or a recovery continues: the corrected one, but at
+   * least that of the last entry.
+   */
+  long getContinuationLogTimeMillis();
+
   /** Returns a log time that has passed by a peer's clock too. Commands become due by it. */
   long getConfirmedLogTimeMillis();
 }

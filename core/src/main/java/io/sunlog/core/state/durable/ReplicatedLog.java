@@ -77,6 +77,9 @@ public final class ReplicatedLog implements LogView {
   /** The log time of the last entry, or of a later result of {@link #takeIdleLogTime}. */
   private long storedMillis;
 
+  /** The latest log time that a leader is known to have had, with its last entry at that time. */
+  private IdleLogTime leaderTime = new IdleLogTime(LogPosition.ORIGIN, 0);
+
   /** The offset after this replica's last entry as a leader. */
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
 
@@ -245,6 +248,11 @@ public final class ReplicatedLog implements LogView {
   }
 
   @Override
+  public long getContinuationLogTimeMillis() {
+    return Math.max(lastEntryMillis, getCorrectedLogTimeMillis());
+  }
+
+  @Override
   public long getConfirmedLogTimeMillis() {
     return computeLogTime(context.getLogClock().getConfirmedNanos());
   }
@@ -274,6 +282,26 @@ public final class ReplicatedLog implements LogView {
 
   public void recordLeaderLogTime(long logTimeMillis) {
     inheritedGain.recordSample(logTimeMillis, context.getNowNanos());
+  }
+
+  /** Records a leader's {@code logTimeMillis}, if its {@code lastPosition} is this log's. */
+  public void recordLeaderTimeAt(LogPosition lastPosition, long logTimeMillis) {
+    if (lastPosition.equals(getLastPosition())
+        && (!lastPosition.equals(leaderTime.lastPosition())
+            || logTimeMillis > leaderTime.logTimeMillis())) {
+      leaderTime = new IdleLogTime(lastPosition, logTimeMillis);
+    }
+  }
+
+  /**
+   * Returns the latest time of {@link #recordLeaderTimeAt} for the last entry, or null if no
+   * replica with that entry would adopt it.
+   */
+  public @Nullable IdleLogTime findLeaderTime() {
+    return leaderTime.lastPosition().equals(getLastPosition())
+            && leaderTime.logTimeMillis() - lastEntryMillis >= MIN_ADOPTED_MILLIS
+        ? leaderTime
+        : null;
   }
 
   /** Stops a new leader's log time for as long as its predecessors' may have gained. */
