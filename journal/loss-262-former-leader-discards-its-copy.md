@@ -16,7 +16,7 @@ Before the install, `OwnTailComparison` decides the entries that the position wo
 | Have expired them | Discards them |
 | Are all of the peers, have all passed them, and store none | Commits them. The other two holders have lost their disks, so a revert would be a third failure |
 | Store none, and some peer is absent | Keeps its log, and waits for that peer. It votes, and its clients are proxied |
-| The same, but commits or an election need its catch-up | Discards them. **This case stays open** |
+| The same, but commits or an election need its catch-up | Installs the snapshot, and keeps their records as [unconfirmed](#unconfirmed-records) |
 
 ## Options
 
@@ -27,11 +27,37 @@ Before the install, `OwnTailComparison` decides the entries that the position wo
 | Digests of each term's end in the metadata | The leader's durable log can end anywhere before that |
 | Trust the position whenever no reachable peer has the record | With one reverted machine and two crashed ones, the feed would publish writes that never happened |
 | Wait even when writes need this replica | Writes would stop with seven replicas connected |
-| Execute the entries into a detached feed segment, and attach that only if the holders never return | It would end the open case. But the state machine then holds uncommitted effects until the install completes, which can fail, so it needs a second instance. Not built |
+| Execute the entries into a detached feed segment, and attach that only if the holders never return | At first rejected, as the state machine would hold uncommitted effects until the install completes, which can fail. Built later, see below |
 
 **Cost.** Such an install starts one round trip later. While the other two holders are down, the former leader is not ready.
 
-**What remains.** With nine replicas it takes `w` = 7 or an election that needs this replica's log, at the moment when both other holders are down and no other replica has fetched the record, and then the loss of both of their disks.
-
-**Tests.** `FormerLeaderFeedTest` scripts each row on nine replicas, and replaces the single seed. `leaderKeepsItsCopyAlthoughWritesNeedIt` is expected to fail. `ForkedLogInstallTest` covers the difference.
+**Tests.** `FormerLeaderFeedTest` scripts each row on nine replicas, and replaces the single seed. `ForkedLogInstallTest` covers the difference.
 `SimulatedCluster.acceptFeedLoss` no longer excuses a record that a stopped replica stores, or that a replica can compute from its durable log.
+
+## Unconfirmed records
+
+The last row stayed open at first. With nine replicas it took `w` = 7 or an election that needed this log, while both other holders were down, and then the loss of both of their disks.
+The second instance that seemed to be needed already exists: once the install has succeeded, the old state is free to take uncommitted effects.
+
+- `Applier.installState` hands the replaced state and the undecided entries to the snapshot thread. That executes them into `unconfirmed-feed-I-J`, before it deletes the old state's files.
+- `UnconfirmedRecords` applies the table's third row later: once all peers have passed one of the records and none stores it, the file becomes a detached segment, and is attached like any other.
+- If a holder returns with its disk, the replica fetches the records from it, and the file is deleted unread.
+
+| Option | Result |
+|---|---|
+| Write an ordinary detached segment | That is attached as soon as no *reachable* peer has the records, which equals trusting the position. Rejected by reasoning |
+| Execute on the protocol thread, before the state is replaced | Delays the acknowledgements that writes wait for, and all results must fit in memory. Rejected by reasoning |
+| Execute in the execution queue | Queries, backups and snapshots would each need a guard, and the old files a deferred deletion. Rejected by reasoning |
+| **Execute on the snapshot thread** | Chosen. Its queue orders the deletions, the records stream to disk, and the catch-up does not wait |
+| Always report the records as stored, so that no peer declares them absent | A peer fetches the newest gap with few copies first. It would be refused forever, and never fetch the older gaps. Rejected by reading `FeedFetcher` |
+| Report them only while all peers are connected | Built, and `unconfirmedCopySurvivesAPowerLossAndIsNeverAbsent` failed: a rebuilt holder saw all replicas before the leader did, and declared the sale absent for a moment. A reader would have skipped it |
+| **The same, and an index becomes absent only after all replicas have been connected for 2 s** | Chosen |
+
+A query that was passed to a client loop keeps its state after an install, and could have seen the uncommitted effects. The state is therefore handed over only if no query task is unfinished, which takes one counter for each batch.
+
+**Cost.** An index that has lost every copy reads as `log_compacted` up to 2 s later, if the last replica has only just connected. The replaced state stays in memory while its entries execute. No format changes: 0.1.0 ignores the new file.
+
+**Limits.** The records are still lost, in the same schedule, after one more fault: the former leader crashes between the install and the fsync of the file, an event that the entries need is damaged on its disk, or a client loop stalls in a query for the whole transfer.
+If only the former leader cannot reach some peer when the holders are replaced, the others declare the indexes absent until that link returns.
+
+**Tests.** In `FormerLeaderFeedTest`, `leaderKeepsItsCopyAlthoughWritesNeedIt` was the expected failure, and the two `unconfirmedCopy...` tests cover a restart and the rule. `DelegatedReadInstallTest` covers the query.

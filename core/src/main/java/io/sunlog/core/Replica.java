@@ -39,6 +39,7 @@ import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
@@ -869,9 +870,10 @@ public final class Replica {
   private void installSnapshot(DiskEvent.SnapshotInstalled event) {
     AppliedState state = snapshotReceiver.completeInstall(event);
     if (state != null) {
-      applier.installState(state);
+      IndexSet unconfirmedIndexes =
+          applier.installState(state, offerGate.listUndecidedEntries(state.getIndex()));
       mutable.dropUncomparedEntries(state.getIndex());
-      feedHistory.skipThrough(event.snapshot().position().index());
+      feedHistory.skipThrough(event.snapshot().position().index(), unconfirmedIndexes);
       snapshotter.completeInstall(event.snapshot(), state.equals(applier.getState()));
       gateway.handleSnapshotInstall();
     }

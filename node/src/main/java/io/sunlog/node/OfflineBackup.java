@@ -1,6 +1,7 @@
 package io.sunlog.node;
 
 import io.sunlog.core.execution.machine.AppliedState;
+import io.sunlog.core.execution.machine.LogReplay;
 import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.model.log.AppliedEntry;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * index trails the acknowledged writes.
  */
 public final class OfflineBackup {
+  private static final int MAX_RESULT_BYTES = 1 << 20;
+
   private final DirectoryInspector directory;
   private final StateLoader loader;
   private final Membership replicas;
@@ -128,7 +131,7 @@ public final class OfflineBackup {
     }
     AppliedState state =
         snapshot == null ? loader.createEmptyState(replicas) : loader.takeState(snapshot);
-    return new LogReplay(state, directory.getEntriesAfterSnapshot());
+    return new LogReplay(state, directory.getEntriesAfterSnapshot(), MAX_RESULT_BYTES);
   }
 
   private FeedPage readPage(long fromIndex, long lastIndex, @Nullable LogReplay replay)

@@ -81,6 +81,7 @@ public final class QueryScheduler {
   private final Consumer<ColdQueries> loader;
   private final ReplicaContext.Stopwatch sinceDelay;
   private int queuedQueryCount;
+  private int unfinishedTaskCount;
   private boolean blocked;
 
   QueryScheduler(
@@ -101,6 +102,13 @@ public final class QueryScheduler {
 
   public boolean hasCapacity() {
     return !blocked && queuedQueryCount < MAX_QUEUED_QUERY_COUNT;
+  }
+
+  /**
+   * Returns whether a task is queued, or has passed its queries to a thread that still runs them.
+   */
+  boolean hasUnfinishedTasks() {
+    return unfinishedTaskCount > 0;
   }
 
   void setBlocked(boolean blocked) {
@@ -146,6 +154,7 @@ public final class QueryScheduler {
             logTimeBound.getAsLong(),
             test,
             () -> {
+              unfinishedTaskCount--;
               // The context's time stands still during a task on the protocol thread.
               recordDelay(
                   test != null && test.hasTimedOut()
@@ -154,6 +163,7 @@ public final class QueryScheduler {
               callback.run();
             });
     queuedQueryCount += queries.batch().getCount();
+    unfinishedTaskCount++;
     queue.addTask(new ReadTask(permit));
   }
 

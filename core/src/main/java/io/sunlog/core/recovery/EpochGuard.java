@@ -51,7 +51,7 @@ public final class EpochGuard {
     this.terms = terms;
     this.forgetPeer = forgetPeer;
     this.metadata = metadata;
-    hasDetachedFeed = !recovered.detachedFeed().isEmpty();
+    hasDetachedFeed = !recovered.detachedFeed().isEmpty() || !recovered.unconfirmedFeed().isEmpty();
     peerEpochs = new Epoch[context.getReplicaCount()];
     Arrays.fill(peerEpochs, Epoch.NONE);
     sinceIdentificationStart = context.createStopwatch();

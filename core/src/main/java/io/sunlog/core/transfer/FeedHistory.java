@@ -42,7 +42,9 @@ public final class FeedHistory {
   private final RemoteFeedReads remoteReads;
   private final TermEndFetcher termEndFetcher;
   private final FeedPins pins;
+  private final UnconfirmedRecords unconfirmed;
   private final ReplicaContext.Stopwatch sincePeerCheck;
+  private final ReplicaContext.Stopwatch sinceDisconnection;
   private final ReplicaContext.Stopwatch sinceFailedAttach;
   private final ReplicaContext.Stopwatch sinceAbsentRetry;
   private final ReplicaContext.Stopwatch sinceFetchProgress;
@@ -107,10 +109,12 @@ public final class FeedHistory {
     fetcher = new FeedFetcher(context, peerFeeds, downloader);
     termEndFetcher = new TermEndFetcher(context, local, commitGuard);
     pins = new FeedPins(context);
+    unconfirmed = new UnconfirmedRecords(context, local.peers(), recovered.unconfirmedFeed());
     sinceFailedAttach = context.createStopwatch();
     sinceAbsentRetry = context.startStopwatch();
     sinceFetchProgress = context.startStopwatch();
     sincePeerCheck = context.createStopwatch();
+    sinceDisconnection = context.createStopwatch();
   }
 
   public FeedPins getPins() {
@@ -157,7 +161,10 @@ public final class FeedHistory {
    */
   public FeedCoverage getReportedCoverage() {
     long lastIndex = Math.max(installedIndex, coverage.lastIndex());
-    IndexSet lastCopies = findLastCopies(lastIndex).withoutIndexes(coverage.absent());
+    IndexSet lastCopies =
+        findLastCopies(lastIndex)
+            .withIndexes(unconfirmed.findCandidates())
+            .withoutIndexes(coverage.absent());
     return lastIndex == coverage.lastIndex() && lastCopies.isEmpty()
         ? coverage
         : new FeedCoverage(
@@ -177,8 +184,12 @@ public final class FeedHistory {
     return restoringCopies;
   }
 
-  /** Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. */
-  public void skipThrough(long snapshotIndex) {
+  /**
+   * Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. {@code
+   * unconfirmedIndexes} are those of the install's {@link DiskRequest.SaveUnconfirmedFeed}.
+   */
+  public void skipThrough(long snapshotIndex, IndexSet unconfirmedIndexes) {
+    unconfirmed.addIndexes(unconfirmedIndexes);
     installedIndex = Math.max(installedIndex, snapshotIndex);
     context.submitDiskRequest(new DiskRequest.SkipFeed(snapshotIndex));
     termEndFetcher.startFetch();
@@ -210,6 +221,10 @@ public final class FeedHistory {
       case DiskEvent.FeedChunkWritten(int sizeBytes) -> fetcher.completeChunkWrite(sizeBytes);
       case DiskEvent.FeedExtentImported imported -> fetcher.completeImport(imported);
       case DiskEvent.FeedAttached(IndexSet remaining) -> remainingDetachedIndexes = remaining;
+      case DiskEvent.FeedConfirmed confirmed -> {
+        unconfirmed.completeConfirmation(confirmed);
+        detachedIndexes = detachedIndexes.withIndexes(confirmed.detached());
+      }
       case DiskEvent.AbsentIndexesSaved _ -> savingAbsentIndexes = false;
     }
   }
@@ -224,10 +239,14 @@ public final class FeedHistory {
     if (sinceAbsentRetry.restartIfElapsed(ABSENT_RETRY_NANOS)) {
       retryAbsentIndexes();
     }
+    unconfirmed.advanceTime(coverage);
     attachLastCopies();
     updateRestoringCopies();
     retention.updateIndex(appliedState.get(), local.disk().getDurableIndex());
     if (sincePeerCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      if (!local.peers().areAllConnected()) {
+        sinceDisconnection.restart();
+      }
       updateAbsentIndexes();
       demands = peerFeeds.listDemands();
       retentionProposer.accept(retentionPlanner.computeRetentionIndex(getReportedCoverage()));
@@ -324,8 +343,12 @@ public final class FeedHistory {
     }
     IndexSet absent =
         peerFeeds
-            .computeAbsentIndexes(coverage)
-            .withoutIndexes(detachedIndexes.intersectWith(coverage.getMissing()));
+            .computeAbsentIndexes(
+                coverage, sinceDisconnection.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS))
+            .withoutIndexes(
+                detachedIndexes
+                    .withIndexes(unconfirmed.findCandidates())
+                    .intersectWith(coverage.getMissing()));
     if (!absent.equals(coverage.absent())) {
       savingAbsentIndexes = true;
       context.submitDiskRequest(new DiskRequest.SaveAbsentIndexes(absent));

@@ -42,6 +42,7 @@ public final class OwnTailComparison {
 
   private long matchedIndex;
   private boolean ended;
+  private boolean differenceFound;
   private boolean waitReported;
   private long fromIndex;
   private @Nullable Download download;
@@ -69,6 +70,7 @@ public final class OwnTailComparison {
       committed = position;
       matchedIndex = 0;
       ended = false;
+      differenceFound = false;
       sinceProgress.restart();
     }
   }
@@ -85,6 +87,18 @@ public final class OwnTailComparison {
       cancelDownload();
     }
     return complete;
+  }
+
+  /**
+   * Returns the entries through {@code maxIndex} whose positions are committed, but that the
+   * comparison has neither committed nor refuted.
+   */
+  List<LogEntry> listUndecidedEntries(long maxIndex) {
+    long lastIndex = Math.min(maxIndex, log.findProvenIndex(committed));
+    return differenceFound || lastIndex <= log.getCommitIndex()
+        ? List.of()
+        : log.getEntries(
+            log.getCommitIndex() + 1, log.findEntryStart(lastIndex + 1) - 1, Long.MAX_VALUE);
   }
 
   /** Returns false if the entries after {@code startIndex} cannot be decided. */
@@ -165,6 +179,7 @@ public final class OwnTailComparison {
         LogEntry own = log.getEntry(index).expandCommands(index, index).getFirst();
         if (!removeWallTime(own).equals(removeWallTime(record.entry()))) {
           ended = true;
+          differenceFound = true;
           return;
         }
         matchedIndex = Math.max(matchedIndex, index);

@@ -92,8 +92,11 @@ final class PeerFeeds {
    * Returns the new value of {@code own.absent()}. An index that no replica reports as stored
    * becomes absent once all replicas are connected and have passed it, or a majority is connected
    * and one of them has it as absent. Otherwise an unreachable peer may store it.
+   *
+   * @param settled whether all replicas have been connected for long enough that each has reported
+   *     its {@link UnconfirmedRecords}
    */
-  IndexSet computeAbsentIndexes(FeedCoverage own) {
+  IndexSet computeAbsentIndexes(FeedCoverage own, boolean settled) {
     int connectedCount = 1;
     long passedIndex = own.lastIndex();
     IndexSet reportedAbsent = own.absent();
@@ -106,7 +109,7 @@ final class PeerFeeds {
     }
     IndexSet absent =
         connectedCount > context.getReplicaCount() / 2 ? reportedAbsent : own.absent();
-    if (connectedCount == context.getReplicaCount()) {
+    if (settled && connectedCount == context.getReplicaCount()) {
       absent = absent.withIndexes(IndexSet.ofRange(1, passedIndex));
     }
     return absent

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * last copy. So each stays until the feed stores its indexes again, or they expire.
  */
 final class DetachedFeed {
-  private static final Pattern NAME_PATTERN =
-      Pattern.compile("detached-feed-([1-9][0-9]{0,17})-([1-9][0-9]{0,17})(-[0-9]+)?");
+  private static final String NAME_PREFIX = "detached-feed-";
+  private static final Pattern INDEXES_PATTERN =
+      Pattern.compile("([1-9][0-9]{0,17})-([1-9][0-9]{0,17})(-[0-9]+)?");
 
   /** After this many attempts, the unreadable blocks of a file count as lost. */
   private static final int MAX_FAILED_ATTEMPTS = 30;
@@ -93,8 +94,13 @@ final class DetachedFeed {
 
   /** Returns the indexes in the {@code name} of a detached segment, or null for any other name. */
   static IndexSet.@Nullable Range parseIndexes(String name) {
-    Matcher matcher = NAME_PATTERN.matcher(name);
-    if (!matcher.matches()) {
+    return parseIndexes(NAME_PREFIX, name);
+  }
+
+  /** Returns the indexes that follow {@code prefix} in {@code name}, or null. */
+  static IndexSet.@Nullable Range parseIndexes(String prefix, String name) {
+    Matcher matcher = INDEXES_PATTERN.matcher(name);
+    if (!name.startsWith(prefix) || !matcher.region(prefix.length(), name.length()).matches()) {
       return null;
     }
     long firstIndex = Long.parseLong(matcher.group(1));
@@ -104,7 +110,7 @@ final class DetachedFeed {
 
   /** An earlier file for the same {@code indexes} may have records that the new one lacks. */
   String findUnusedName(IndexSet.Range indexes) {
-    String baseName = "detached-feed-" + indexes.first() + "-" + indexes.last();
+    String baseName = NAME_PREFIX + indexes.first() + "-" + indexes.last();
     String name = baseName;
     for (int number = 2; segments.containsKey(name); number++) {
       name = baseName + "-" + number;
@@ -309,14 +315,17 @@ final class DetachedFeed {
         && awaited.intersectWith(coverage.stored().withIndexes(coverage.absent())).isEmpty();
   }
 
+  /** Returns whether all of {@code indexes} are stored or expired in {@code coverage}. */
+  static boolean isObsolete(IndexSet.Range indexes, FeedCoverage coverage) {
+    long firstIndex = Math.max(indexes.first(), coverage.expiryIndex());
+    return coverage.stored().findNextExcluded(firstIndex) > indexes.last();
+  }
+
   /** Deletes one segment whose indexes are all stored or expired, and returns whether it did. */
   boolean deleteObsoleteSegment(Feed feed) throws IOException {
     for (Segment segment : segments.values()) {
       // A reader adds a segment after its gap, so the coverage must be read after the segment.
-      FeedCoverage coverage = feed.getCoverage();
-      IndexSet.Range indexes = segment.indexes();
-      long firstIndex = Math.max(indexes.first(), coverage.expiryIndex());
-      if (coverage.stored().findNextExcluded(firstIndex) > indexes.last()) {
+      if (isObsolete(segment.indexes(), feed.getCoverage())) {
         fileSystem.deleteFile(segment.name());
         servedSegments.remove(segment.name());
         exhaustedSegments.remove(segment.name());

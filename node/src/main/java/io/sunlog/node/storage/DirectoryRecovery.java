@@ -26,7 +26,8 @@ final class DirectoryRecovery {
       LogIndex logIndex,
       @Nullable LogPosition deferredReset,
       Feed feed,
-      DetachedFeed detachedFeed) {}
+      DetachedFeed detachedFeed,
+      UnconfirmedFeed unconfirmedFeed) {}
 
   private static final String LEGACY_FORMATION_ID_FILE = "formation-id";
 
@@ -90,6 +91,7 @@ final class DirectoryRecovery {
     LogPosition usableEnd =
         !lacksSnapshot && index.containsPosition(position) ? index.getLastPosition() : position;
     DetachedFeed detachedFeed = new DetachedFeed(fileSystem, names);
+    UnconfirmedFeed unconfirmedFeed = new UnconfirmedFeed(fileSystem, detachedFeed, names);
     List<FeedSegment> feedSegments =
         new FeedRecovery(
                 fileSystem,
@@ -140,6 +142,7 @@ final class DirectoryRecovery {
               log.getEntries(),
               CommitPositionFile.readPosition(fileSystem),
               detachedFeed.getUntriedIndexes(),
+              unconfirmedFeed.getIndexes(),
               verdict.valid(),
               EpochFile.readEpoch(fileSystem));
       return new Result(
@@ -150,7 +153,8 @@ final class DirectoryRecovery {
           lacksSnapshot ? position : null,
           new Feed(
               fileSystem, options, feedSegments, detachedFeed, absentIndexes, position.index()),
-          detachedFeed);
+          detachedFeed,
+          unconfirmedFeed);
     } catch (IOException e) {
       writer.close();
       throw e;

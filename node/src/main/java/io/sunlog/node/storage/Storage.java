@@ -10,6 +10,7 @@ import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IdleLogTime;
+import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.SnapshotDescriptor;
@@ -46,6 +47,7 @@ public final class Storage implements Closeable {
   private final LogReader logReader;
   private final Feed feed;
   private final DetachedFeed detachedFeed;
+  private final UnconfirmedFeed unconfirmedFeed;
   private final FeedTransfers feedTransfers;
   private final FeedScrubber feedScrubber;
   private @Nullable RecoveredState recoveredState;
@@ -78,6 +80,7 @@ public final class Storage implements Closeable {
     this.feed = recovered.feed();
     this.deferredReset = recovered.deferredReset();
     this.detachedFeed = recovered.detachedFeed();
+    this.unconfirmedFeed = recovered.unconfirmedFeed();
     this.feedTransfers = new FeedTransfers(fileSystem, feed, detachedFeed);
     this.feedScrubber = new FeedScrubber(feed, options.clock());
     this.recoveredState = recovered.state();
@@ -162,7 +165,8 @@ public final class Storage implements Closeable {
             deleted =
                 logWriter.deleteObsoleteSegment()
                     || feed.deleteObsoleteSegment()
-                    || detachedFeed.deleteObsoleteSegment(feed);
+                    || detachedFeed.deleteObsoleteSegment(feed)
+                    || unconfirmedFeed.deleteObsoleteFile(feed);
             logWriter.prepareWrites();
           } while (deleted);
           copyDetector.recordFilesIfDue(logWriter.getTail());
@@ -327,6 +331,10 @@ public final class Storage implements Closeable {
             events.accept(new DiskEvent.ChunkRead(read, readChunk(read)));
         case DiskRequest.LoadUnits load -> events.accept(UnitRequests.loadUnits(load));
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
+        case DiskRequest.SaveUnconfirmedFeed save ->
+            unconfirmedFeed.saveRecords(save.source(), feed);
+        case DiskRequest.ConfirmFeed(IndexSet indexes) ->
+            events.accept(new DiskEvent.FeedConfirmed(unconfirmedFeed.confirmFiles(indexes)));
         case DiskRequest.DiscardState discard -> discard.pager().discardState();
         case DiskRequest.DigestSnapshot digest ->
             events.accept(UnitRequests.digestSnapshot(digest, snapshots));

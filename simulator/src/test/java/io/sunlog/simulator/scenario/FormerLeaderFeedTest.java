@@ -1,6 +1,7 @@
 package io.sunlog.simulator.scenario;
 
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
+import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
 import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
@@ -14,13 +15,13 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * LOSS-262. The leader, tokyo-2 and seoul-1 hold a sale. The leader loses power before it has
@@ -105,12 +106,54 @@ class FormerLeaderFeedTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
   void leaderKeepsItsCopyAlthoughWritesNeedIt() {
     killOtherHoldersAndRequireAllSeven();
     cluster.runFor(ofSeconds(10));
 
     assertSaleSurvivesTheLossOfTheOtherHolders();
+  }
+
+  /**
+   * The replaced state must load the sale's event. A reader would skip an index that is absent even
+   * for a moment.
+   */
+  @Test
+  void unconfirmedCopySurvivesAPowerLossAndIsNeverAbsent() {
+    killOtherHoldersAndRequireAllSeven();
+    assertThat(cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED).replica()).isEqualTo(TOKYO_1);
+    getReplica(TOKYO_1).evictState();
+    cluster.runFor(ofSeconds(10));
+    getReplica(TOKYO_1).losePower();
+    getReplica(TOKYO_1).startProcess();
+    repeatAction(
+        ofMillis(5),
+        () ->
+            assertThat(Arrays.stream(getAllReplicas()).mapToObj(this::getReplica))
+                .filteredOn(SimulatedReplica::isRunning)
+                .noneMatch(replica -> replica.getFeedCoverage().absent().containsIndex(saleIndex)));
+
+    assertSaleSurvivesTheLossOfTheOtherHolders();
+    healAndCheckHistory();
+  }
+
+  /** The leader may be a reverted machine, and the absent holder have another entry. */
+  @Test
+  void unconfirmedCopyIsNotServedWhileAHolderMayReturn() throws IOException {
+    killOtherHoldersAndRequireAllSeven();
+    cluster.runFor(ofSeconds(10));
+    getReplica(TOKYO_2).wipeDisk();
+    getReplica(TOKYO_2).startProcess();
+    network.releaseAllRules();
+    cluster.runFor(ofSeconds(20));
+    assertThat(listHolders(getReplicasExcept(SEOUL))).isEmpty();
+    assertThat(getReplica(TOKYO_1).getFileSystem().listFiles())
+        .anyMatch(name -> name.startsWith("unconfirmed-feed-"));
+
+    getReplica(SEOUL).startProcess();
+
+    assertSaleIsInEveryFeed();
+    assertThat(getReplica(TOKYO_1).getFileSystem().listFiles())
+        .noneMatch(name -> name.contains("-feed-"));
   }
 
   private void killOtherHoldersAndRequireAllSeven() {

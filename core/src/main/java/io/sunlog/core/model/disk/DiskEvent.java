@@ -51,7 +51,9 @@ public sealed interface DiskEvent {
   /** If the file was not {@code valid}, it was discarded and the reader was not called. */
   record SnapshotInstalled(SnapshotDescriptor snapshot, boolean valid) implements DiskEvent {}
 
-  /** The completion of a {@link DiskRequest.HistoryRequest}. */
+  /**
+   * The completion of a {@link DiskRequest.HistoryRequest} or a {@link DiskRequest.ConfirmFeed}.
+   */
   sealed interface HistoryEvent extends DiskEvent {}
 
   record FeedChunkWritten(int sizeBytes) implements HistoryEvent {}
@@ -61,6 +63,9 @@ public sealed interface DiskEvent {
 
   /** {@code remaining} are the detached indexes that no request has tried to attach. */
   record FeedAttached(IndexSet remaining) implements HistoryEvent {}
+
+  /** {@code detached} are all indexes of the confirmed files. */
+  record FeedConfirmed(IndexSet detached) implements HistoryEvent {}
 
   record AbsentIndexesSaved() implements HistoryEvent {}
 }

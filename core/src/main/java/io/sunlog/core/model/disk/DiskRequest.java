@@ -15,6 +15,7 @@ import io.sunlog.statemachine.StoredBytes;
 import io.sunlog.statemachine.StoredUnit;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,8 @@ public sealed interface DiskRequest {
           WriteSnapshotChunk _,
           ResumeSnapshot _,
           DigestSnapshot _,
+          SaveUnconfirmedFeed _,
+          ConfirmFeed _,
           DiscardState _,
           InstallSnapshot _,
           DeleteSnapshots _ ->
@@ -177,6 +180,18 @@ public sealed interface DiskRequest {
   record LoadUnits(
       Pager pager, List<String> units, boolean forCommand, boolean optional, Runnable progress)
       implements DiskRequest {}
+
+  /**
+   * Durably keeps consecutive records outside the change feed, until {@code source} returns null.
+   * That executes entries on a replaced state, so this precedes the deletion of the state's files.
+   */
+  record SaveUnconfirmedFeed(Supplier<@Nullable FeedRecord> source) implements DiskRequest {}
+
+  /**
+   * Lets {@link AttachFeed} use each file of {@link SaveUnconfirmedFeed} that has one of {@code
+   * indexes}. Answers {@link DiskEvent.FeedConfirmed}.
+   */
+  record ConfirmFeed(IndexSet indexes) implements DiskRequest {}
 
   /** Calls {@link Pager#discardState}, after the earlier saves of that replaced state. */
   record DiscardState(Pager pager) implements DiskRequest {}

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     need not contain it.
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
+ * @param unconfirmedFeed the indexes that {@link DiskRequest.SaveUnconfirmedFeed} has stored
  * @param watermarkValid whether the watermark outside the volume is current, and the disk has
  *     reached it. Only a voter creates it
  * @param epoch the copy of the metadata's epoch outside the log, or {@link Epoch#NONE}
@@ -48,6 +49,7 @@ public record RecoveredState(
     List<LogEntry> entries,
     LogPosition commitPosition,
     IndexSet detachedFeed,
+    IndexSet unconfirmedFeed,
     boolean watermarkValid,
     Epoch epoch) {
   public static final RecoveredState EMPTY =
@@ -63,6 +65,7 @@ public record RecoveredState(
           null,
           List.of(),
           LogPosition.ORIGIN,
+          IndexSet.EMPTY,
           IndexSet.EMPTY,
           false,
           Epoch.NONE);

@@ -1,10 +1,5 @@
-package io.sunlog.node;
+package io.sunlog.core.execution.machine;
 
-import io.sunlog.core.execution.machine.AppliedState;
-import io.sunlog.core.execution.machine.CallbackQueue;
-import io.sunlog.core.execution.machine.ExecutionTimer;
-import io.sunlog.core.execution.machine.StateExecutor;
-import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
@@ -12,10 +7,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One pass over the entries after a snapshot, which keeps only its latest feed record. */
-final class LogReplay {
-  private static final int MAX_RESULT_BYTES = 1 << 20;
-
+/**
+ * One pass over the entries after a state, which keeps only its latest feed record. It blocks for
+ * the state's loads.
+ */
+public final class LogReplay {
+  private final int maxResultBytes;
   private final StateExecutor executor;
   private final ExecutionTimer timer = new ExecutionTimer(null);
   private final IndexSet lostIndexes;
@@ -23,7 +20,10 @@ final class LogReplay {
   private int appliedCount;
   private @Nullable FeedRecord record;
 
-  LogReplay(AppliedState snapshot, List<LogEntry> entries) {
+  /** A record ends once its results have {@code maxResultBytes}. */
+  public LogReplay(AppliedState snapshot, List<LogEntry> entries, int maxResultBytes) {
+    this.maxResultBytes = maxResultBytes;
+    snapshot.getExecutionState().setDefersLoads(false);
     this.entries = entries;
     lostIndexes = snapshot.getLostIndexes();
     executor =
@@ -33,13 +33,13 @@ final class LogReplay {
   /**
    * Returns the first record that ends at or after {@code index}, which must not decrease, or null.
    */
-  @Nullable FeedRecord applyThrough(long index) {
+  public @Nullable FeedRecord applyThrough(long index) {
     while (record == null || record.entry().getLastIndex() < index) {
       if (appliedCount == entries.size()) {
         return null;
       }
       LogEntry entry = entries.get(appliedCount);
-      record = Objects.requireNonNull(executor.applyEntry(entry, null, timer, MAX_RESULT_BYTES));
+      record = Objects.requireNonNull(executor.applyEntry(entry, null, timer, maxResultBytes));
       if (record.entry().getLastIndex() == entry.getLastIndex()) {
         appliedCount++;
       }
@@ -47,7 +47,12 @@ final class LogReplay {
     return record;
   }
 
-  StateImage computeFinalState() {
+  /** Returns the record after the latest one, or null. */
+  public @Nullable FeedRecord applyNext() {
+    return applyThrough(record == null ? 0 : record.entry().getLastIndex() + 1);
+  }
+
+  public StateImage computeFinalState() {
     applyThrough(Long.MAX_VALUE);
     return executor.captureStateMachine().withLostIndexes(lostIndexes);
   }
