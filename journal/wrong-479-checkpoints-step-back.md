@@ -19,13 +19,32 @@ Two options were rejected by reasoning:
 - The median of the three at every checkpoint would follow a writer whose oscillator drifts ahead.
 - A reader that compares neighboring checkpoints cannot tell a step back from the correction of fast clocks, and fails if the source steps some seconds before the leader.
 
-## What remains
+## When the writer's clock steps back too
 
-If the leader's, the source's and the writer's clocks all step back, that counts as a correction, and `--to-time` goes by the new time. So it does in segments that are already written.
-If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused. Only the step of all three clocks was reproduced; the rest is from reading.
+The checkpoints then step back, and the search took that for a correction of fast clocks: the last right entry seemed to be ahead of the archive. But that entry's own checkpoint had agreed with it.
+`TimeSearch` now tells an entry that a checkpoint contradicted from one after which all clocks stepped:
+
+| Evidence | Result |
+|---|---|
+| The clocks later step forward by as much, as log time shows | Log time dates the entries between the steps, so the index is exact |
+| The old and the new clock give different indexes, and the step is next to the time or not yet over | A refusal that names the index |
+
+| Option | Result |
+|---|---|
+| The writer never lets a checkpoint step back | After all clocks were a year ahead for two sales, the checkpoints would stay there. Rejected by reasoning |
+| Refuse whenever a checkpoint that agreed is followed by a lower one | Built. It refused the time just before all clocks jumped a year ahead, which `timesBeforeAndAfterAWrongLeaderClockAreExact` showed. An entry that jumped ahead of log time is now exempt |
+| Link the headers of all steps, and refuse every time that the clocks showed twice | It needs a field in each header, and covers only as long a period as the step. All later times are off by the same amount. Not built |
+
+## What remains, and why no fix is possible
+
+If all clocks step back and stay wrong for as long as the step, a time after the last entry before the step goes by the new clock, and can restore later sales.
+A run in which all clocks were fast from the start, and are then corrected, writes the same archive, and there the new clock is right. Log time and the writer's monotonic clock show the step, but not which side of it is true. Refusing every later time would end `--to-time` at the first correction.
+
+In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. The new rules apply to them, but have no test with them.
+If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused.
 
 ## Tests
 
-`TimeSearchTest.timesAreExactIfAClockOfTheCheckpointsStepsBackWithTheLeaders`.
+In `TimeSearchTest`: `timesAreExactIfAClockOfTheCheckpointsStepsBackWithTheLeaders` for the writer's rule. `timeBeforeAllClocksStepBackRestoresNoLaterEntry` was the expected failure, and `timesWhileAllClocksWereBrieflySlowAreExact` and `timeBeforeAllClocksStepBackForGoodIsExactOrRefused` cover the two rows.
 
-`TimeSearchTest.timeBeforeAllClocksStepBackRestoresNoLaterEntry` reproduces the step of all three clocks, and is expected to fail. Segments of 0.1.0 have no test.
+`timeLongAfterAllClocksStepBackRestoresNoLaterEntry` shows what remains, and is expected to fail.

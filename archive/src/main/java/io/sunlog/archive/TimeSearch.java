@@ -40,6 +40,9 @@ final class TimeSearch {
   /** The last index to which a recovery has moved an entry, which keeps its earlier time. */
   private long lastMovedIndex;
 
+  /** Whether the clock has stepped back after {@link #anchor}, and later forward by as much. */
+  private boolean isStepUndone;
+
   TimeSearch(ArchiveReader reader, Instant time) {
     this.reader = reader;
     this.time = time;
@@ -81,7 +84,8 @@ final class TimeSearch {
       return NO_INDEX;
     }
     if (later != null
-        && ((mayBeEarlier(later) && isAheadOfArchive(later)) || isProvablyEarlier(later))) {
+        && ((mayBeEarlier(later) && isAheadOfArchive(later))
+            || (!isStepUndone && isProvablyEarlier(later)))) {
       throw createClockError(later.getIndex(), "ahead of");
     }
     if (isAfterCheckpoint(index)) {
@@ -112,8 +116,13 @@ final class TimeSearch {
       return true;
     }
     boolean isAhead = first == null || isAheadOfArchive(first);
-    if (first != null && !isAhead && !mayBeEarlier(first)) {
-      return true;
+    if (first != null && !mayBeEarlier(first)) {
+      if (!isAhead) {
+        return true;
+      }
+      if (!hasJumpedAhead(first) && agreesWithOwnCheckpoint(first)) {
+        throw createStepError(first);
+      }
     }
     // This skips the segments that were complete before the time, and that a scan would read.
     long number =
@@ -144,14 +153,29 @@ final class TimeSearch {
     long number = reader.findFirstLaterSegment(each -> each.getLastEntryMillis() < highestMillis);
     for (AppliedEntry record : archive.readSegment(number).records().reversed()) {
       if (record.entry().getWallTimeMillis() == highestMillis) {
-        if (isAheadOfArchive(record.entry())) {
-          return false;
-        }
-        scanEntries(record.entry());
-        return true;
+        return scanAfterStep(record.entry(), anchor);
       }
     }
     return false;
+  }
+
+  /** Returns false if {@code slow} has the right clock, and {@code previous} had a fast one. */
+  private boolean scanAfterStep(LogEntry previous, LogEntry slow) throws IOException {
+    boolean isAhead = isAheadOfArchive(previous);
+    if (isAhead
+        && (!agreesWithOwnCheckpoint(previous)
+            || extrapolateMillis(previous, slow) <= timeMillis)) {
+      return false;
+    }
+    isStepUndone =
+        next != null
+            && Math.abs(next.getWallTimeMillis() - extrapolateMillis(previous, next))
+                <= TOLERANCE_MILLIS;
+    if (isAhead && !isStepUndone) {
+      throw createStepError(previous);
+    }
+    scanEntries(previous);
+    return true;
   }
 
   /** Sets {@link #anchor} and {@link #next} from {@code start} and the entries after it. */
@@ -181,8 +205,11 @@ final class TimeSearch {
 
   /** Returns whether only a jump of the wall clock puts {@code entry} after {@link #time}. */
   private boolean mayBeEarlier(LogEntry entry) {
-    long minMillis = computeMinMillis(entry);
-    return minMillis <= timeMillis && entry.getWallTimeMillis() > minMillis + TOLERANCE_MILLIS;
+    return computeMinMillis(entry) <= timeMillis && hasJumpedAhead(entry);
+  }
+
+  private boolean hasJumpedAhead(LogEntry entry) {
+    return entry.getWallTimeMillis() > computeMinMillis(entry) + TOLERANCE_MILLIS;
   }
 
   private boolean isBehindAnchor(LogEntry entry) {
@@ -191,9 +218,11 @@ final class TimeSearch {
 
   /** Returns the earliest time of {@code entry} that log time allows, or 0 without an anchor. */
   private long computeMinMillis(LogEntry entry) {
-    return anchor == null
-        ? 0
-        : anchor.getWallTimeMillis() + entry.getLogTimeMillis() - anchor.getLogTimeMillis();
+    return anchor == null ? 0 : extrapolateMillis(anchor, entry);
+  }
+
+  private static long extrapolateMillis(LogEntry start, LogEntry entry) {
+    return start.getWallTimeMillis() + entry.getLogTimeMillis() - start.getLogTimeMillis();
   }
 
   private long getAnchorMillis() {
@@ -206,6 +235,23 @@ final class TimeSearch {
     return later != null
         && Math.min(later.completeMillis(), header.completeMillis())
             < entry.getWallTimeMillis() - TOLERANCE_MILLIS;
+  }
+
+  /**
+   * Returns whether the archive's clock had reached the time of {@code entry} with its segment. A
+   * later checkpoint that is earlier has then stepped back, which need not be a correction.
+   */
+  private boolean agreesWithOwnCheckpoint(LogEntry entry) throws IOException {
+    long number = findSegment(entry.getIndex());
+    SegmentHeader before = archive.findHeader(number - 1);
+    SegmentHeader own = archive.findHeader(number);
+    if (own == null) {
+      return false;
+    }
+    long expectedMillis =
+        before == null ? 0 : before.completeMillis() + own.uptimeMillis() - before.uptimeMillis();
+    return Math.max(own.completeMillis(), expectedMillis)
+        >= entry.getWallTimeMillis() - TOLERANCE_MILLIS;
   }
 
   /**
@@ -326,6 +372,13 @@ final class TimeSearch {
 
   private ArchiveException createRangeError() {
     return reader.createRangeError("the time " + time);
+  }
+
+  private ArchiveException createStepError(LogEntry entry) {
+    return new ArchiveException(
+        ("%s cannot restore the time %s: after index %d the leader's clock and the archive's"
+                + " stepped back; name an index to restore")
+            .formatted(archive.store().getLocation(""), time, entry.getIndex()));
   }
 
   private ArchiveException createClockError(long index, String relation) {

@@ -66,7 +66,6 @@ final class TimeSearchTest {
   }
 
   @Test
-  @ExpectedToFail(value = "WRONG-479", withExceptions = AssertionError.class)
   void timeBeforeAllClocksStepBackRestoresNoLaterEntry() throws Exception {
     appendCommands(4, true);
     var expected = appendCommands(1, true).entrySet().iterator().next();
@@ -76,6 +75,51 @@ final class TimeSearchTest {
     appendCommands(6, true);
 
     assertThat(run.openReader().findIndex(expected.getKey())).isEqualTo(expected.getValue());
+  }
+
+  @Test
+  void timesWhileAllClocksWereBrieflySlowAreExact() throws Exception {
+    appendCommands(5, true);
+    setErrors(-3_600_000, true);
+    Map<Instant, Long> indexes = appendCommands(5, true);
+    setErrors(0, true);
+    indexes.putAll(appendCommands(5, true));
+    appendCommands(1, true);
+
+    verifyIndexes(indexes);
+  }
+
+  /** The clocks may show such a time twice. An entry between the time and the step is needed. */
+  @ParameterizedTest
+  @CsvSource({"20, 2", "20, 30", "100, 2", "100, 16", "100, 30", "3600, 5"})
+  void timeBeforeAllClocksStepBackForGoodIsExactOrRefused(long stepSeconds, int laterCount)
+      throws Exception {
+    Map<Instant, Long> indexes = appendCommands(9, true);
+    appendCommands(1, true);
+    setErrors(-1000 * stepSeconds, true);
+    appendCommands(laterCount, true);
+
+    ArchiveReader reader = run.openReader();
+    for (var expected : indexes.entrySet()) {
+      try {
+        assertThat(reader.findIndex(expected.getKey())).isEqualTo(expected.getValue());
+      } catch (ArchiveException refusal) {
+        assertThat(refusal).hasMessageContaining("cannot restore the time");
+      }
+    }
+  }
+
+  /** The archive is the same if all clocks were fast, and then corrected. */
+  @Test
+  @ExpectedToFail(value = "WRONG-479", withExceptions = AssertionError.class)
+  void timeLongAfterAllClocksStepBackRestoresNoLaterEntry() throws Exception {
+    appendCommands(5, true);
+    setErrors(-20_000, true);
+    appendCommands(10, true);
+    Map<Instant, Long> indexes = appendCommands(1, true);
+    appendCommands(10, true);
+
+    verifyIndexes(indexes);
   }
 
   @Test
