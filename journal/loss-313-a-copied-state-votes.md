@@ -29,7 +29,30 @@ All but the last were rejected by reasoning.
 
 **Cost.** An upgrade from cffc894 or e15b2a44 waits for an absent replica if the originals that run are no majority of all originals: of three, with one down and one that needs a snapshot; of nine, with two down and five that need one.
 
-**What remains.** A replica that lags from before the fork, and receives the forked entry from its leader's log, still votes. That needs the fork to be in the part of the log that is not yet compacted.
-Comparing all stored entries in `LogComparison`, instead of the last shared one, would end it, and needs a new message. A copy that the earlier release itself made leaves no trace.
+**Tests.** In `LogComparisonTest`: `copyOfAnUnconfirmedSnapshotFencesNoReplica` and `confirmedStateFencesADivergedReplicaWithoutAMajority` failed before; `majorityOfTheOriginalStatesSuffices` guards the availability.
 
-**Tests.** In `LogComparisonTest`: `copyOfAnUnconfirmedSnapshotFencesNoReplica` and `confirmedStateFencesADivergedReplicaWithoutAMajority` failed before; `majorityOfTheOriginalStatesSuffices` guards the availability; `copyOfAnUnconfirmedLogConfirmsNoState` is expected to fail.
+## A fork that is fetched through the log
+
+A replica that lagged from before the fork, and received the forked entry from its leader's log, still voted. So it is now recorded which entries a replica had itself.
+
+- At its first start, a replica stores its `OriginalLog`: its last index, and the index that it knew as committed. A truncation lowers the first. It reports both in `StateOrigin`.
+- Nobody knows where a fork is. So `OriginalVotes` requires a majority at every index, among the replicas whose original log reaches it. A replica that has not reported counts against the digest, with a whole log.
+- That covers the indexes through the highest reported commit, and needs the reports of an election quorum. The former rule applies as well, so no digest is confirmed that it refused.
+
+| Option | Result |
+|---|---|
+| Compare all stored entries in `LogComparison` | It says nothing about absent replicas, and reads every log at each start. Rejected by reasoning |
+| A replica abstains if it lacked a committed entry | Two diverged replicas and one intact one would decide, against six that lag by one entry. Rejected by reasoning |
+| A majority at every index, through the longest log | After a stop under load, one replica has the last entry, and two absent ones outvote it. Nearly every upgrade with a replica down would wait. It is the planted bug `uncommitted-entry-needs-majority` |
+| Skip the indexes that no supporter had, as they cannot be its fork | Built, and wrong: the five lagging replicas confirmed their digest before their source had reported one |
+| Check only where a supporter's log ends | Built, and wrong: while only the sources' reports had arrived, no index was checked. The check now starts at index 1 |
+| **A majority at every index through the highest known commit** | Chosen. Such an entry has `w` holders, so replicas that were down before the stop delay nothing |
+
+**Formats.** Two more optional fields at the end of the metadata, and a message of protocol 5. A peer of 0.1.0 counts with its whole log, as before.
+
+**Cost.** An upgrade from cffc894 or e15b2a44 waits for absent replicas if they are at least as many as the running holders of some committed entry: with `w` = 3, if two replicas of the last quorum do not start. No fork need exist, as the running replicas cannot tell.
+
+**Limits.** A fork after the last commit that any replica had stored, which later entries hide, is still decided by all votes. That is about the last second before the stop, and no test shows it. A copy that an earlier release made leaves no trace.
+If the earlier release acknowledged both sides of a fork, one side's sales stay only in their directories, whoever decides.
+
+**Tests.** `copyOfAnUnconfirmedLogConfirmsNoState` was the expected failure. `copyOfAnUnconfirmedLogFencesNoReplica` has a real fork, and `sevenReplicasSufficeAfterAStopUnderLoad` guards the availability.

@@ -722,6 +722,7 @@ public final class Replica {
       case Message.Heartbeat _, Message.ContinuityCheck _, Message.DigestMessage _ ->
           throw new IllegalStateException("a heartbeat or a check was dispatched twice");
       case Message.HeartbeatReply reply -> heartbeats.handleReply(sender, senderBootId, reply);
+      case Message.StateOrigin origin -> stateComparison.recordOrigin(sender, origin);
       case Message.LeaderLogTime time -> heartbeats.handleLeaderLogTime(sender, time);
       case Message.VoteRequest request -> {
         if (!request.preVote()) {

@@ -4,14 +4,19 @@ import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.OriginalLog;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Digests;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
+import io.sunlog.core.state.durable.LogListener;
 import io.sunlog.core.state.durable.LogView;
 import io.sunlog.core.state.durable.Metadata;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the state from an anonymous epoch out of use until a majority of the replicas has the same.
@@ -19,10 +24,11 @@ import io.sunlog.core.state.durable.Metadata;
  * <p>A replica of such an epoch can have applied other entries than its peers, however long ago,
  * which {@link LogComparison} cannot see. So each one stops before the log's first {@link
  * Payload.StateCheck}, and reports the digest of its state there in its heartbeats. A state that
- * came from a peer says nothing about that peer, so its replica abstains. See
- * journal/comparing-anonymous-logs.md and journal/loss-313-a-copied-state-votes.md.
+ * came from a peer says nothing about that peer, so its replica abstains, and one that has fetched
+ * entries votes only on the others. See journal/comparing-anonymous-logs.md and
+ * journal/loss-313-a-copied-state-votes.md.
  */
-public final class StateComparison {
+public final class StateComparison implements LogListener {
   /** Reported instead of the unconfirmed digest of a state that came from a peer. */
   private static final long ABSTENTION = 1;
 
@@ -30,6 +36,8 @@ public final class StateComparison {
   private final LocalState local;
   private final Metadata metadata;
   private final Applier applier;
+  private final Message.@Nullable StateOrigin[] origins;
+  private final ReplicaContext.Stopwatch sinceOriginReport;
 
   /** No unapplied entry through this index is a state check. */
   private long scannedIndex;
@@ -44,7 +52,28 @@ public final class StateComparison {
     this.context = context;
     this.local = local;
     this.applier = applier;
+    origins = new Message.StateOrigin[context.getReplicaCount()];
+    sinceOriginReport = context.createStopwatch();
+    LogView log = local.log();
+    if (!isPending()) {
+      metadata.setOriginalLog(null);
+    } else if (metadata.getOriginalLog() == null) {
+      metadata.setOriginalLog(new OriginalLog(log.getLastIndex(), log.getCommitIndex()));
+    }
+    log.addListener(this);
     flush();
+  }
+
+  @Override
+  public void onTruncated(long fromIndex) {
+    OriginalLog original = metadata.getOriginalLog();
+    if (original != null && fromIndex <= original.lastIndex()) {
+      metadata.setOriginalLog(new OriginalLog(fromIndex - 1, original.commitIndex()));
+    }
+  }
+
+  public void recordOrigin(int peer, Message.StateOrigin origin) {
+    origins[peer] = origin;
   }
 
   /** Returns the digest at the first state check, or {@link Digests#NONE} before it. */
@@ -78,6 +107,7 @@ public final class StateComparison {
       applier.setUnconfirmedLimit(Long.MAX_VALUE);
       return;
     }
+    reportOrigin();
     boolean checkFound = scanCommittedEntries();
     applier.setUnconfirmedLimit(scannedIndex);
     if (checkFound && applier.getAppliedIndex() == scannedIndex && !digestRequested) {
@@ -106,6 +136,31 @@ public final class StateComparison {
     return false;
   }
 
+  private void reportOrigin() {
+    if (sinceOriginReport.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      for (int peer = 0; peer < origins.length; peer++) {
+        if (peer != context.getSelf() && hasReportedVersions(peer) && !isOfEarlierProtocol(peer)) {
+          context.sendMessage(peer, createOwnOrigin());
+        }
+      }
+    }
+  }
+
+  private Message.StateOrigin createOwnOrigin() {
+    return new Message.StateOrigin(
+        ownDigest, Objects.requireNonNullElse(metadata.getOriginalLog(), OriginalLog.UNKNOWN));
+  }
+
+  private boolean hasReportedVersions(int peer) {
+    return local.peers().hasConfirmedStart(peer, local.peers().getBootId(peer));
+  }
+
+  private boolean isOfEarlierProtocol(int peer) {
+    return hasReportedVersions(peer)
+        && local.peers().getVersions(peer).supported().protocol()
+            < Message.StateOrigin.FIRST_PROTOCOL;
+  }
+
   private void compareDigests() {
     int voterCount = context.getReplicaCount() - countReplicas(ABSTENTION);
     if (voterCount == 0 && context.getSelf() == 0) {
@@ -116,6 +171,7 @@ public final class StateComparison {
     if (isDecided(ownDigest, voterCount)) {
       applier.getState().confirmDigest(ownDigest);
       metadata.setStateFromPeer(false);
+      metadata.setOriginalLog(null);
       return;
     }
     boolean conflict = false;
@@ -153,7 +209,34 @@ public final class StateComparison {
         return getPeerDigest(peer) == digest;
       }
     }
-    return 2 * countReplicas(digest) > voterCount;
+    return 2 * countReplicas(digest) > voterCount && hasMajorityOfOriginals(digest);
+  }
+
+  /**
+   * A replica that has not reported {@code digest} counts against it. The reports of an election
+   * quorum include a holder of each committed entry.
+   */
+  private boolean hasMajorityOfOriginals(long digest) {
+    OriginalVotes votes = new OriginalVotes();
+    int silentCount = 0;
+    for (int replica = 0; replica < origins.length; replica++) {
+      long vote = replica == context.getSelf() ? getDigest() : getPeerDigest(replica);
+      Message.StateOrigin origin =
+          replica == context.getSelf() ? createOwnOrigin() : origins[replica];
+      if (vote == ABSTENTION) {
+        continue;
+      }
+      if (origin != null) {
+        votes.addVote(origin.log(), vote == digest && origin.stateDigest() == digest);
+      } else if (isOfEarlierProtocol(replica)) {
+        votes.addVote(OriginalLog.UNKNOWN, vote == digest);
+      } else {
+        votes.addVote(OriginalLog.UNKNOWN, false);
+        silentCount++;
+      }
+    }
+    return origins.length - silentCount >= context.getMembership().getElectionQuorum()
+        && votes.hasMajorityThrough(scannedIndex);
   }
 
   private static boolean isVote(long digest) {

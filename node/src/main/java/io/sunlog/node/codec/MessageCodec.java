@@ -133,7 +133,8 @@ public final class MessageCodec {
             Message.DigestReply.class,
             Message.LogFragmentRequest.class,
             Message.LogFragment.class,
-            Message.LeaderLogTime.class));
+            Message.LeaderLogTime.class,
+            Message.StateOrigin.class));
   }
 
   /** Adds the types that have an encoding of their own. */

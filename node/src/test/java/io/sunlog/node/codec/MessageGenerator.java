@@ -12,6 +12,7 @@ import io.sunlog.core.model.log.IntentId;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.OperatorCommand;
+import io.sunlog.core.model.log.OriginalLog;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.model.log.WriteId;
@@ -140,6 +141,7 @@ public final class MessageGenerator {
             random.nextInt(1 << 16),
             random.nextInt(),
             new byte[random.nextInt(Message.LogFragment.MAX_BYTES + 1)]),
+        new Message.StateOrigin(random.nextLong(), new OriginalLog(nextCount(), nextCount())),
         new Message.LeaderLogTime(nextPosition(), nextCount()),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.LinkProbeRequest(

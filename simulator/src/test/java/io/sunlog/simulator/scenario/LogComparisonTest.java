@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs of one anonymous epoch. {@link RevertedMachineTest} has the forks that end a log. */
 class LogComparisonTest extends Scenario {
@@ -196,7 +195,6 @@ class LogComparisonTest extends Scenario {
 
   /** The two absent replicas could have other entries than the two that run. */
   @Test
-  @ExpectedToFail(value = "LOSS-313", withExceptions = AssertionError.class)
   void copyOfAnUnconfirmedLogConfirmsNoState() throws IOException {
     builder.setLimits(Limits.DEFAULT);
     laggingReplicas = new int[] {4, 5, 6, 7, 8};
@@ -208,6 +206,53 @@ class LogComparisonTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(order.isOk()).isFalse();
+    getReplica(0).startProcess();
+    assertWritesResume(getReplicasExcept(1));
+  }
+
+  /** LOSS-313. Four replicas have each state, and the ninth fetches the entries of one. */
+  @Test
+  void copyOfAnUnconfirmedLogFencesNoReplica() throws IOException {
+    laggingReplicas = new int[] {8};
+    // The simulator accepts a forked entry only before a snapshot, and not from a leader.
+    builder.setLimits(new Limits.Builder().setSnapshotIntervalBytes(72 << 10).build());
+    stopWithDivergedReplicas(4, 5, 6, 7);
+    applyToReplicas(SimulatedReplica::expectFailure, getAllReplicas());
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(10));
+    assertAllReplicasRun();
+    getReplica(8).losePower();
+    getReplica(8).startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertAllReplicasRun();
+    assertThat(getReporters(SNAPSHOT_INSTALLED)).isEmpty();
+    assertThat(getReporters(UNRELATED_EPOCH_DETECTED)).contains(0, 4);
+  }
+
+  /** Three replicas hold the committed entries, and only one the last entry. */
+  @Test
+  void sevenReplicasSufficeAfterAStopUnderLoad() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    startCluster();
+    applyToReplicas(SimulatedReplica::killProcess, LONDON_1, LONDON_2);
+    Rule lag =
+        network.dropMessages(
+            envelope ->
+                envelope.recipient() > SEOUL && envelope.message().getLane() != Lane.CONTROL);
+    sellSeat(TOKYO_1, SEAT);
+    network.isolateReplicas(TOKYO_1);
+    submitOrder(TOKYO_1, SEAT + 1);
+    cluster.runFor(ofMillis(50));
+    stopEarlierRelease();
+    lag.releaseMessages();
+
+    int[] running = getReplicasExcept(LONDON_1, LONDON_2);
+    applyToReplicas(SimulatedReplica::startProcess, running);
+
+    assertWritesResume(running);
+    healAndCheckHistory();
   }
 
   private void assertAllReplicasRun() {

@@ -6,6 +6,7 @@ import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.OriginalLog;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -27,7 +28,7 @@ public sealed interface Message {
       case Offer(TransferObject.ProxyResult _) -> Lane.DATA;
       case TransferMessage _, LogChunk _, FeedMessage _ -> Lane.BULK;
       case Heartbeat _, HeartbeatReply _, VoteRequest _, VoteReply _, FastVote _ -> Lane.CONTROL;
-      case LeaderLogTime _ -> Lane.CONTROL;
+      case LeaderLogTime _, StateOrigin _ -> Lane.CONTROL;
       case TransferReport _, LogFragmentRequest _, LogFragment _ -> Lane.CONTROL;
       case ReleaseRequest _, Release _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
@@ -142,6 +143,11 @@ public sealed interface Message {
    * Unlike the sender's own log time, it includes nothing that the sender's clock has gained.
    */
   record LeaderLogTime(LogPosition lastPosition, long logTimeMillis) implements Message {
+    public static final int FIRST_PROTOCOL = 5;
+  }
+
+  /** Tells which entries the unconfirmed {@link Heartbeat#stateDigest}, or 0, is a vote on. */
+  record StateOrigin(@Wire.Signed long stateDigest, OriginalLog log) implements Message {
     public static final int FIRST_PROTOCOL = 5;
   }
 

@@ -5,6 +5,7 @@ import static io.sunlog.core.model.support.Invariants.checkInvariant;
 import io.sunlog.core.legacy.LegacyMetadata;
 import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogPosition;
+import io.sunlog.core.model.log.OriginalLog;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import java.nio.BufferUnderflowException;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,7 @@ public final class Metadata implements MetadataView {
   private boolean bootstrapConsumed;
   private boolean ownTail;
   private boolean stateFromPeer;
+  private @Nullable OriginalLog originalLog;
   private LogPosition requiredPosition = LogPosition.ORIGIN;
   private LogPosition witnessedCommit = LogPosition.ORIGIN;
   private long diskCounter;
@@ -132,6 +135,7 @@ public final class Metadata implements MetadataView {
           new EntryDigest(new LogPosition(input.getLong(), input.getLong()), input.getLong()));
     }
     stateFromPeer = input.hasRemaining() && input.get() != 0;
+    originalLog = input.hasRemaining() ? new OriginalLog(input.getLong(), input.getLong()) : null;
   }
 
   private void copyLegacyFields(LegacyMetadata legacy) {
@@ -243,6 +247,16 @@ public final class Metadata implements MetadataView {
   public void setStateFromPeer(boolean stateFromPeer) {
     changed |= this.stateFromPeer != stateFromPeer;
     this.stateFromPeer = stateFromPeer;
+  }
+
+  /** Returns null unless the state of an epoch of anonymous origin awaits its confirmation. */
+  public @Nullable OriginalLog getOriginalLog() {
+    return originalLog;
+  }
+
+  public void setOriginalLog(@Nullable OriginalLog originalLog) {
+    changed |= !Objects.equals(this.originalLog, originalLog);
+    this.originalLog = originalLog;
   }
 
   @Override
@@ -498,9 +512,12 @@ public final class Metadata implements MetadataView {
       output.putLong(entry.position().term()).putLong(entry.position().index());
       output.putLong(entry.digest());
     }
-    // This byte is optional, and 0.1.0 ignores it.
-    if (stateFromPeer) {
-      output.put((byte) 1);
+    // These fields are optional, and 0.1.0 ignores them.
+    if (stateFromPeer || originalLog != null) {
+      output.put((byte) (stateFromPeer ? 1 : 0));
+    }
+    if (originalLog != null) {
+      output.putLong(originalLog.lastIndex()).putLong(originalLog.commitIndex());
     }
     return Arrays.copyOf(output.array(), output.position());
   }

@@ -1,0 +1,42 @@
+package io.sunlog.core.recovery;
+
+import io.sunlog.core.model.log.OriginalLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The votes for and against one digest. A replica that fetched an entry from a peer says nothing
+ * about that entry, and a fork can be at any index. So the digest needs a majority at each index,
+ * among the replicas whose {@link OriginalLog} reaches it.
+ */
+final class OriginalVotes {
+  /** The first element is no vote, but makes the check start at index 1. */
+  private final List<Long> supportingEnds = new ArrayList<>(List.of(0L));
+
+  private final List<Long> opposingEnds = new ArrayList<>();
+
+  /** A later entry may have one holder, which must not be outvoted by the absent replicas. */
+  private long commitIndex;
+
+  void addVote(OriginalLog log, boolean supporting) {
+    (supporting ? supportingEnds : opposingEnds).add(log.lastIndex());
+    commitIndex = Math.max(commitIndex, log.commitIndex());
+  }
+
+  /** Checks the indexes through {@code maxIndex} at which the number of supporters falls. */
+  boolean hasMajorityThrough(long maxIndex) {
+    for (long end : supportingEnds) {
+      long opposingCount = countAfter(opposingEnds, end);
+      if (end < Math.min(commitIndex, maxIndex)
+          && opposingCount > 0
+          && opposingCount >= countAfter(supportingEnds, end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long countAfter(List<Long> ends, long index) {
+    return ends.stream().filter(end -> end > index).count();
+  }
+}
