@@ -332,9 +332,15 @@ public final class CommandCodec {
   static List<String> listFeedKeys(byte[] command) {
     ByteReader reader = new ByteReader();
     try {
-      return reader.startMessage(command) == APPEND_TO_STREAM
-          ? List.of(Command.AppendToStream.formatFeedKey(readStreamName(reader.readText(), reader)))
-          : listEventIds(command);
+      int type = reader.startMessage(command);
+      if (type == TRANSACTION) {
+        return listEventIds(command);
+      }
+      String eventId = reader.readText();
+      if (type == APPEND_TO_STREAM) {
+        return List.of(Command.AppendToStream.formatFeedKey(readStreamName(eventId, reader)));
+      }
+      return eventId.isEmpty() ? List.of() : List.of(eventId);
     } catch (IllegalArgumentException malformed) {
       return List.of();
     }

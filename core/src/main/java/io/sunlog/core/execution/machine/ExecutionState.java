@@ -310,7 +310,7 @@ public final class ExecutionState {
         }
         appliedIndex = firstIndex + offset;
       } finally {
-        locks.unlockAfterCommand(stripes, appliedIndex);
+        ScopeLocks.unlockAfterCommand(stripes, appliedIndex);
       }
       if (pager != null && execution.disposition() != AppliedEntry.Disposition.EXECUTED) {
         pager.evictUnits(); // Units were loaded for it, but the state machine has not run.

@@ -32,6 +32,8 @@ public final class QueryTask {
   /** Fewer queries of one scope in a batch do not show that its lock is contended. */
   private static final int MIN_DOMINANT_QUERY_COUNT = 8;
 
+  private static final int PREFETCHED_QUERY_COUNT = 64;
+
   /**
    * Permission to answer {@code queries}, apart from those that fail {@code test}.
    *
@@ -58,6 +60,10 @@ public final class QueryTask {
   private ResultBatch results;
   private long resultBytes;
   private boolean postponed;
+  private int prefetchedEnd;
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedSum;
 
   /**
    * {@code appliedIndex} is the last index that {@code state} has applied. {@code loader} gets the
@@ -162,11 +168,25 @@ public final class QueryTask {
       if (timer.isSliceOver()) {
         return false;
       }
+      if (position >= prefetchedEnd && positions.get(position + 1)) {
+        prefetchQueries(position);
+      }
       answerTimedQuery(position, timer, maxQueryNanos);
     }
     batch.getResults().deliverResults(results);
     callbacks.addCallback(permit.callback());
     return true;
+  }
+
+  /** Loads the next queries from {@code firstPosition} on, so that their cache misses overlap. */
+  private void prefetchQueries(int firstPosition) {
+    prefetchedEnd = Math.min(firstPosition + PREFETCHED_QUERY_COUNT, batch.getCount());
+    long sum = 0;
+    for (int position = firstPosition; position < prefetchedEnd; position++) {
+      byte[] query = batch.getQuery(position);
+      sum += query == null ? 0 : query.length;
+    }
+    prefetchedSum = sum;
   }
 
   private void answerTimedQuery(int position, ExecutionTimer timer, long maxQueryNanos) {

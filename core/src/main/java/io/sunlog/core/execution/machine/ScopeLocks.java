@@ -11,6 +11,7 @@ final class ScopeLocks {
   /** The {@link Stripe#lastIndex} of a stripe whose last command has thrown an exception. */
   static final long INCOMPLETE = -1;
 
+  private static final Stripe[] NO_STRIPES = {};
   private static final int CONCURRENT_STRIPE_COUNT = Long.SIZE;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -25,7 +26,7 @@ final class ScopeLocks {
 
     final int number;
 
-    /** The index of the last command that was applied to one of its scopes, or 0. */
+    /** The index of the last command that has locked it, or 0. */
     long lastIndex;
 
     Stripe(int number) {
@@ -65,9 +66,6 @@ final class ScopeLocks {
   /** The tasks that may be querying on other threads. Only the state's owner raises it. */
   private final AtomicInteger readerCount = new AtomicInteger();
 
-  /** Whether the present command holds the locks of its stripes. */
-  private boolean commandLocked;
-
   ScopeLocks(StateMachine stateMachine) {
     this.stateMachine = stateMachine;
     stripes = new Stripe[stateMachine.supportsConcurrentQueries() ? CONCURRENT_STRIPE_COUNT : 1];
@@ -91,19 +89,19 @@ final class ScopeLocks {
   }
 
   /**
-   * Returns all stripes whose queries {@code command} can affect. It locks them only if there is a
-   * reader, because a lock waits for all earlier stores of its thread.
+   * Locks all stripes whose queries {@code command} can affect, and returns them. Without a reader
+   * it locks none, since the next one starts after the command's entry, with that entry's index.
    */
   Stripe[] lockForCommand(long scope, byte[] command) {
+    if (readerCount.get() == 0) {
+      return NO_STRIPES;
+    }
     Stripe[] locked =
         scope == StateMachine.GLOBAL_SCOPE
             ? findStripes(SplitScopes.listScopes(stateMachine, command))
             : singleStripes[getStripe(scope).number];
-    commandLocked = readerCount.get() > 0;
-    if (commandLocked) {
-      for (Stripe stripe : locked) {
-        stripe.acquireLock();
-      }
+    for (Stripe stripe : locked) {
+      stripe.acquireLock();
     }
     return locked;
   }
@@ -125,12 +123,10 @@ final class ScopeLocks {
   }
 
   /** Unlocks the stripes of the command at {@code index}, which may be {@link #INCOMPLETE}. */
-  void unlockAfterCommand(Stripe[] locked, long index) {
+  static void unlockAfterCommand(Stripe[] locked, long index) {
     for (Stripe stripe : locked) {
       stripe.lastIndex = index;
-      if (commandLocked) {
-        stripe.releaseLock();
-      }
+      stripe.releaseLock();
     }
   }
 

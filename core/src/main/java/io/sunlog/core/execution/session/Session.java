@@ -140,16 +140,17 @@ final class Session {
   }
 
   /** Reads each cache line of this object, and returns an arbitrary value. */
+  @SuppressWarnings("ReferenceEquality")
   long prefetchFields() {
-    return issueIndex + lastSequence + (skipped.isEmpty() ? 0 : 1);
+    return issueIndex + lastSequence + (skipped == SequenceSet.EMPTY ? 0 : 1);
   }
 
   /** Reads the records that {@link #addResult} uses, and returns an arbitrary value. */
   int prefetchResults() {
-    int last = records.length - 1;
-    return records[Math.min(last, startOffset + HEADER_BYTES)]
-        + records[Math.min(last, (startOffset + endOffset) / 2)]
-        + records[Math.min(last, endOffset + HEADER_BYTES)];
+    byte[] array = records;
+    return array[startOffset]
+        + array[(startOffset + endOffset) >>> 1]
+        + array[Math.min(endOffset + HEADER_BYTES, array.length - 1)];
   }
 
   @Nullable Result findResult(long sequence) {
@@ -170,7 +171,9 @@ final class Session {
       dropFirstResult();
     }
     firstKeptSequence = Math.max(firstKeptSequence, minSequence);
-    skipped = skipped.removeBefore(minSequence).removeSequence(result.sequence());
+    if (!skipped.isEmpty()) {
+      skipped = skipped.removeBefore(minSequence).removeSequence(result.sequence());
+    }
     insertResult(result);
     releaseExcessCapacity();
   }

@@ -20,20 +20,23 @@ final class SessionIndex {
   private static final int MAX_DOUBLED_BUCKET_COUNT = 1 << 16;
 
   private static final int FINAL_BUCKET_COUNT = 1 << 21;
-  private static final int PREFETCHED_LINK_COUNT = 2;
   private static final int PAGE_BITS = 10;
   private static final int PAGE_SLOTS = 1 << PAGE_BITS;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  // Each slot is a record of these fields in a page. Free slots are linked by NEXT_IN_BUCKET.
+  // Each slot has these fields in a page of ids.
   private static final int ISSUE_INDEX = 0;
   private static final int RANDOM_BITS = 1;
-  private static final int NEXT_IN_BUCKET = 2;
-  private static final int OLDER = 3;
-  private static final int NEWER = 4;
-  private static final int FIELD_COUNT = 5;
+  private static final int ID_FIELD_COUNT = 2;
+
+  // Each slot has these links. Free slots are linked by NEXT_IN_BUCKET.
+  private static final int NEXT_IN_BUCKET = 0;
+  private static final int OLDER = 1;
+  private static final int NEWER = 2;
+  private static final int LINK_COUNT = 3;
 
   private long[][] pages = new long[1][];
+  private int[] links = new int[LINK_COUNT * INITIAL_BUCKET_COUNT];
   private int[] buckets = createBuckets(INITIAL_BUCKET_COUNT);
   private int size;
   private int oldestSlot = NO_SLOT;
@@ -70,27 +73,44 @@ final class SessionIndex {
 
   /**
    * Replaces the {@code count} buckets in {@code slots} with the probable slots of the ids that
-   * have {@code randomBits}. It reads the records that their use changes, and returns an arbitrary
+   * have {@code randomBits}. It reads the memory that their use changes, and returns an arbitrary
    * value.
    */
   long prefetchRecords(int[] slots, long[] randomBits, int count) {
+    int[] heads = buckets;
     for (int i = 0; i < count; i++) {
-      slots[i] = Math.max(0, buckets[slots[i]]);
+      slots[i] = Math.max(0, heads[slots[i]]);
     }
-    for (int step = 0; step < PREFETCHED_LINK_COUNT; step++) {
-      for (int i = 0; i < count; i++) {
-        int slot = slots[i];
-        // A branch on the loaded bits would be mispredicted, and discard the following loads.
-        int mismatch = Long.signum(getField(slot, RANDOM_BITS) ^ randomBits[i]) & 1;
-        slots[i] = slot + mismatch * (Math.max(0, getLink(slot, NEXT_IN_BUCKET)) - slot);
+    long sum = prefetchSlots(slots, count);
+    int[] others = new int[2 * count];
+    int otherCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (getField(slots[i], RANDOM_BITS) != randomBits[i]) {
+        slots[i] = Math.max(0, getLink(slots[i], NEXT_IN_BUCKET));
+        others[otherCount++] = slots[i];
       }
     }
+    sum += prefetchSlots(others, otherCount);
+    for (int i = 0; i < count; i++) {
+      others[2 * i] = LINK_COUNT * Math.max(0, getLink(slots[i], OLDER)) + NEWER;
+      others[2 * i + 1] = LINK_COUNT * Math.max(0, getLink(slots[i], NEWER)) + OLDER;
+    }
+    int[] allLinks = links;
+    for (int offset : others) {
+      sum += allLinks[offset];
+    }
+    return sum;
+  }
+
+  private long prefetchSlots(int[] slots, int count) {
+    long[][] allPages = pages;
+    int[] allLinks = links;
     long sum = 0;
     for (int i = 0; i < count; i++) {
+      int slot = slots[i];
       sum +=
-          getField(Math.max(0, getLink(slots[i], OLDER)), NEWER)
-              + getField(Math.max(0, getLink(slots[i], NEWER)), OLDER)
-              + getField(slots[i], ISSUE_INDEX);
+          allPages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * ID_FIELD_COUNT]
+              + allLinks[LINK_COUNT * slot + OLDER];
     }
     return sum;
   }
@@ -124,9 +144,9 @@ final class SessionIndex {
       while (getLink(previous, NEXT_IN_BUCKET) != slot) {
         previous = getLink(previous, NEXT_IN_BUCKET);
       }
-      setField(previous, NEXT_IN_BUCKET, next);
+      setLink(previous, NEXT_IN_BUCKET, next);
     }
-    setField(slot, NEXT_IN_BUCKET, freeSlot);
+    setLink(slot, NEXT_IN_BUCKET, freeSlot);
     freeSlot = slot;
     size--;
     return slot;
@@ -138,7 +158,10 @@ final class SessionIndex {
       if (size / PAGE_SLOTS == pages.length) {
         pages = Arrays.copyOf(pages, 2 * pages.length);
       }
-      pages[size / PAGE_SLOTS] = new long[PAGE_SLOTS * FIELD_COUNT];
+      pages[size / PAGE_SLOTS] = new long[PAGE_SLOTS * ID_FIELD_COUNT];
+    }
+    if (LINK_COUNT * size == links.length) {
+      links = Arrays.copyOf(links, LINK_COUNT * (size + size / 2));
     }
     if (2 * size == buckets.length && buckets.length < FINAL_BUCKET_COUNT) {
       buckets =
@@ -158,7 +181,7 @@ final class SessionIndex {
 
   private void addToBucket(int slot) {
     int bucket = getBucket(slot);
-    setField(slot, NEXT_IN_BUCKET, buckets[bucket]);
+    setLink(slot, NEXT_IN_BUCKET, buckets[bucket]);
     buckets[bucket] = slot;
   }
 
@@ -175,12 +198,12 @@ final class SessionIndex {
     if (older == NO_SLOT) {
       oldestSlot = newer;
     } else {
-      setField(older, NEWER, newer);
+      setLink(older, NEWER, newer);
     }
     if (newer == NO_SLOT) {
       newestSlot = older;
     } else {
-      setField(newer, OLDER, older);
+      setLink(newer, OLDER, older);
     }
   }
 
@@ -194,14 +217,18 @@ final class SessionIndex {
   }
 
   private int getLink(int slot, int field) {
-    return (int) getField(slot, field);
+    return links[LINK_COUNT * slot + field];
+  }
+
+  private void setLink(int slot, int field, int target) {
+    links[LINK_COUNT * slot + field] = target;
   }
 
   private long getField(int slot, int field) {
-    return pages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * FIELD_COUNT + field];
+    return pages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * ID_FIELD_COUNT + field];
   }
 
   private void setField(int slot, int field, long value) {
-    pages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * FIELD_COUNT + field] = value;
+    pages[slot >>> PAGE_BITS][(slot & (PAGE_SLOTS - 1)) * ID_FIELD_COUNT + field] = value;
   }
 }

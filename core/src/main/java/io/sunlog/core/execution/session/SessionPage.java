@@ -39,9 +39,8 @@ final class SessionPage implements Snapshot {
 
   /** Returns null for a free slot, the slot's object, or {@code buffer} with its cell's content. */
   @Nullable Session readSession(int offset, Session buffer) {
-    Session object = findObject(offset);
-    if (object != null || cells[offset * CELL_BYTES] == EMPTY_CELL) {
-      return object;
+    if (cells[offset * CELL_BYTES] == EMPTY_CELL) {
+      return findObject(offset);
     }
     buffer.decodeFrom(cells, offset * CELL_BYTES + 1, cells[offset * CELL_BYTES]);
     return buffer;
@@ -50,6 +49,7 @@ final class SessionPage implements Snapshot {
   /** Fills or frees a slot, and returns whether this page now references {@code session}. */
   boolean writeSession(int offset, @Nullable Session session) {
     slotCount = Math.max(slotCount, offset + 1);
+    boolean hadCell = cells[offset * CELL_BYTES] != EMPTY_CELL;
     int length =
         session == null ? 0 : session.tryEncodeTo(cells, offset * CELL_BYTES + 1, CELL_BYTES - 1);
     cells[offset * CELL_BYTES] = (byte) length;
@@ -57,14 +57,17 @@ final class SessionPage implements Snapshot {
     if (referenced && objects == null) {
       objects = new Session[SLOT_COUNT];
     }
-    // A store of a reference costs the collector's barrier, even if it changes nothing.
-    if (objects != null && (referenced || objects[offset] != null)) {
+    if (objects != null && (referenced || !hadCell)) {
       objects[offset] = referenced ? session : null;
     }
     return referenced;
   }
 
-  @Nullable Session findObject(int offset) {
+  int getSlotCount() {
+    return slotCount;
+  }
+
+  private @Nullable Session findObject(int offset) {
     return objects == null ? null : objects[offset];
   }
 

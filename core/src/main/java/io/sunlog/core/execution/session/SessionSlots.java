@@ -8,6 +8,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionSlots {
   static final int PAGE_SLOTS = SessionPage.SLOT_COUNT;
+  private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_SLOTS);
 
   /** The part of a restored page that has not changed. */
   private static final class EncodedPage implements Snapshot {
@@ -35,7 +37,10 @@ final class SessionSlots {
   }
 
   /** A restored page is null until its first use. */
-  private final List<@Nullable SessionPage> pages = new ArrayList<>();
+  private @Nullable SessionPage[] pages = {};
+
+  /** The objects that the pages reference. A lookup here takes one cache miss instead of three. */
+  private @Nullable Session[] objectsBySlot = {};
 
   private final List<Snapshot> parts = new ArrayList<>();
   private final BitSet uncapturedPages = new BitSet();
@@ -52,9 +57,13 @@ final class SessionSlots {
 
   /** The caller must not modify the result. */
   @Nullable Session findSession(int slot) {
+    Session object = objectsBySlot[slot];
+    if (object != null) {
+      return object;
+    }
     int pageIndex = slot / PAGE_SLOTS;
     // A smaller budget leaves whole pages free, which take a byte for each slot until decoded.
-    if (pages.get(pageIndex) == null
+    if (pages[pageIndex] == null
         && ((EncodedPage) parts.get(pageIndex)).bytes.length == PAGE_SLOTS
         && slotCount / PAGE_SLOTS > pageIndex) {
       return null;
@@ -62,26 +71,38 @@ final class SessionSlots {
     return getPage(pageIndex).readSession(slot % PAGE_SLOTS, buffer);
   }
 
-  /** Reads the memory that a use of {@code slots} changes, and returns an arbitrary value. */
+  /**
+   * Reads the memory that a use of {@code slots} changes, and returns an arbitrary value. It
+   * overwrites {@code slots}.
+   */
   long prefetchSessions(int[] slots, int count) {
-    SessionPage[] slotPages = new SessionPage[count];
-    for (int i = 0; i < count; i++) {
-      slotPages[i] = getPage(slots[i] / PAGE_SLOTS);
-    }
-    @Nullable Session[] objects = new Session[count];
-    for (int i = 0; i < count; i++) {
-      objects[i] = slotPages[i].findObject(slots[i] % PAGE_SLOTS);
-    }
+    @Nullable Session[] allObjects = objectsBySlot;
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      Session object = objects[i];
-      sum +=
-          object == null
-              ? slotPages[i].prefetchCell(slots[i] % PAGE_SLOTS)
-              : object.prefetchFields();
+      sum += allObjects[slots[i]] == null ? 0 : 1;
     }
-    for (Session object : objects) {
-      sum += object == null ? 0 : object.prefetchResults();
+    Session[] objects = new Session[count];
+    int objectCount = 0;
+    int cellCount = 0;
+    for (int i = 0; i < count; i++) {
+      Session object = allObjects[slots[i]];
+      if (object != null) {
+        objects[objectCount++] = object;
+      } else if (pages[slots[i] >>> PAGE_BITS] != null) {
+        slots[cellCount++] = slots[i];
+      }
+    }
+    for (int i = 0; i < objectCount; i++) {
+      sum += objects[i].prefetchFields();
+    }
+    for (int i = 0; i < cellCount; i++) {
+      sum += getPage(slots[i] >>> PAGE_BITS).getSlotCount();
+    }
+    for (int i = 0; i < objectCount; i++) {
+      sum += objects[i].prefetchResults();
+    }
+    for (int i = 0; i < cellCount; i++) {
+      sum += getPage(slots[i] >>> PAGE_BITS).prefetchCell(slots[i] & (PAGE_SLOTS - 1));
     }
     return sum;
   }
@@ -106,7 +127,7 @@ final class SessionSlots {
    */
   @SuppressWarnings("ReferenceEquality")
   void storeSession(int slot, Session session) {
-    if (session == buffer && getWritablePage(slot).writeSession(slot % PAGE_SLOTS, session)) {
+    if (session == buffer && writeSession(getWritablePage(slot), slot, session)) {
       session.setCaptureCount(captureCount);
       buffer = createBuffer();
     }
@@ -114,11 +135,10 @@ final class SessionSlots {
 
   /** Puts a session without results into {@code slot}, which is free or the next one. */
   void addSession(int slot, ClientId clientId) {
-    if (slot / PAGE_SLOTS == pages.size()) {
+    if (slot / PAGE_SLOTS == parts.size()) {
       SessionPage page = new SessionPage();
-      uncapturedPages.set(pages.size());
-      pages.add(page);
-      parts.add(page);
+      uncapturedPages.set(parts.size());
+      addPage(page, page);
     }
     slotCount = Math.max(slotCount, slot + 1);
     buffer = new Session(clientId);
@@ -126,15 +146,14 @@ final class SessionSlots {
   }
 
   void removeSession(int slot) {
-    var _ = getWritablePage(slot).writeSession(slot % PAGE_SLOTS, null);
+    var _ = writeSession(getWritablePage(slot), slot, null);
   }
 
   /**
    * Adds the {@code bytes} of {@code addedCount} slots, which {@link SessionScanner} has passed.
    */
   void addEncodedPage(byte[] bytes, int addedCount) {
-    pages.add(null);
-    parts.add(new EncodedPage(bytes));
+    addPage(null, new EncodedPage(bytes));
     slotCount += addedCount;
   }
 
@@ -143,6 +162,25 @@ final class SessionSlots {
     captureCount++;
     uncapturedPages.clear();
     return new ArrayList<>(parts);
+  }
+
+  /** Returns whether {@code page} now references {@code session}. */
+  private boolean writeSession(SessionPage page, int slot, @Nullable Session session) {
+    boolean referenced = page.writeSession(slot % PAGE_SLOTS, session);
+    // A store of a reference costs the collector's barrier, even if it changes nothing.
+    if (referenced || objectsBySlot[slot] != null) {
+      objectsBySlot[slot] = referenced ? session : null;
+    }
+    return referenced;
+  }
+
+  private void addPage(@Nullable SessionPage page, Snapshot part) {
+    if (parts.size() == pages.length) {
+      pages = Arrays.copyOf(pages, pages.length + pages.length / 2 + 1);
+      objectsBySlot = Arrays.copyOf(objectsBySlot, pages.length * PAGE_SLOTS);
+    }
+    pages[parts.size()] = page;
+    parts.add(part);
   }
 
   private static Session createBuffer() {
@@ -155,14 +193,14 @@ final class SessionSlots {
     if (!uncapturedPages.get(pageIndex)) {
       uncapturedPages.set(pageIndex);
       page = new SessionPage(page);
-      pages.set(pageIndex, page);
+      pages[pageIndex] = page;
       parts.set(pageIndex, page);
     }
     return page;
   }
 
   private SessionPage getPage(int pageIndex) {
-    SessionPage page = pages.get(pageIndex);
+    SessionPage page = pages[pageIndex];
     return page == null ? decodePage(pageIndex) : page;
   }
 
@@ -171,13 +209,13 @@ final class SessionSlots {
     var input =
         new DataInputStream(new ByteArrayInputStream(((EncodedPage) parts.get(pageIndex)).bytes));
     try {
-      for (int offset = 0; input.available() > 0; offset++) {
-        var _ = page.writeSession(offset, input.readBoolean() ? Session.readFrom(input) : null);
+      for (int slot = pageIndex * PAGE_SLOTS; input.available() > 0; slot++) {
+        var _ = writeSession(page, slot, input.readBoolean() ? Session.readFrom(input) : null);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    pages.set(pageIndex, page);
+    pages[pageIndex] = page;
     return page;
   }
 }
