@@ -661,6 +661,21 @@ public final class Replica {
     return local.peers().getRequestRates().computeLoadIntervalNanos(context.getSelf());
   }
 
+  /** Returns the time for which the host lets input collect between two flushes. */
+  public long computeIterationIntervalNanos() {
+    return local
+        .peers()
+        .getRequestRates()
+        .computeIterationIntervalNanos(
+            context.getSelf(), isPeripheral() ? follower.getWriteIntervalNanos() : 0);
+  }
+
+  /** Returns whether this replica neither leads nor is a gateway of a sale. */
+  public boolean isPeripheral() {
+    return !leaderRole.isLeading()
+        && local.peers().getRequestRates().hasSmallShare(context.getSelf());
+  }
+
   /** Returns whether the host should expect a step of this replica's load. */
   public boolean isOpeningNear() {
     return tuner.isOpeningNear();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channel of one event loop. It collects requests until the loop runs its tasks, and calls the
@@ -19,6 +20,7 @@ final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
   private final Executor eventLoop;
   private final Runnable flushTask = this::flushBatches;
   private final Runnable deliveryTask = this::deliverResults;
+  private final Consumer<Runnable> queryRunner = this::scheduleTask;
   private long deliveryStartNanos;
 
   EventLoopChannel(Ports ports, Executor eventLoop) {
@@ -63,9 +65,10 @@ final class EventLoopChannel extends QueueingHost implements RequestSubmitter {
         || (eventLoop instanceof MigratableEventLoop loop && loop.isTurnOver());
   }
 
+  /** A lent loop takes no queries, as the protocol thread would wait for their scopes' locks. */
   @Override
-  public Consumer<Runnable> getQueryRunner() {
-    return this::scheduleTask;
+  public @Nullable Consumer<Runnable> getQueryRunner() {
+    return eventLoop instanceof MigratableEventLoop loop && loop.isLent() ? null : queryRunner;
   }
 
   private void deliverResults() {

@@ -19,6 +19,9 @@ public interface MigratableEventLoop {
 
   void runQueuedTasks();
 
+  /** Returns whether a loan has begun and not ended. Any thread may call this. */
+  boolean isLent();
+
   /**
    * Returns whether the protocol thread's present turn has exceeded {@link
    * EventLoopMigrator#MAX_TURN_NANOS}. The loop then leaves its sockets and tasks to its own

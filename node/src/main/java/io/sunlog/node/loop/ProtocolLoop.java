@@ -66,9 +66,6 @@ public final class ProtocolLoop {
   /** For this long, it is no warning that the peers of a new replica do not run yet. */
   private static final long FIRST_START_NANOS = Duration.ofSeconds(60).toNanos();
 
-  /** In a busy cluster, input collects between iterations instead of waking the thread. */
-  private static final int ITERATIONS_PER_LOAD_INTERVAL = 5;
-
   /** A shorter wait between iterations costs more than it saves. */
   private static final long MIN_WAIT_NANOS = 200_000;
 
@@ -111,6 +108,7 @@ public final class ProtocolLoop {
   private long lastFlushNanos = ProtocolClock.readNanos();
   private long nextTickNanos = lastFlushNanos;
   private long nextFlushNanos = lastFlushNanos;
+  private long iterationIntervalNanos;
   private boolean statusDue;
 
   /**
@@ -324,11 +322,8 @@ public final class ProtocolLoop {
   }
 
   private void runIteration() {
-    if (loadIntervalNanos > 0) {
-      long collectionNanos =
-          lastFlushNanos
-              + loadIntervalNanos / ITERATIONS_PER_LOAD_INTERVAL
-              - ProtocolClock.readNanos();
+    if (iterationIntervalNanos > 0) {
+      long collectionNanos = lastFlushNanos + iterationIntervalNanos - ProtocolClock.readNanos();
       if (collectionNanos >= MIN_WAIT_NANOS) {
         LockSupport.parkNanos(this, collectionNanos);
       }
@@ -367,6 +362,7 @@ public final class ProtocolLoop {
         diskWorkers.submitIdleLogTime(idleLogTime);
       }
       loadIntervalNanos = replica.computeLoadIntervalNanos();
+      iterationIntervalNanos = replica.computeIterationIntervalNanos();
       statusDue = true;
       reportLoad();
     }
@@ -399,11 +395,14 @@ public final class ProtocolLoop {
       borrower.returnLoops();
     }
     if (loadMeter.updateLoad()) {
-      if (replica.isOpeningNear()) {
+      boolean openingNear = replica.isOpeningNear();
+      if (openingNear) {
         executionThread.recordSaturation();
       }
-      // A busy replica runs queries on its client loops, and may wait for them.
-      borrower.recordLoad(executionThread.isInBackground() ? 100 : loadMeter.getLoadPercent());
+      // The clients of a sale must not wait for the protocol thread of a busy replica.
+      boolean borrows =
+          !executionThread.isInBackground() || (replica.isPeripheral() && !openingNear);
+      borrower.recordLoad(borrows ? loadMeter.getLoadPercent() : 100);
     }
   }
 

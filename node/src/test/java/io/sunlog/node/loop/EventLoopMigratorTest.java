@@ -55,6 +55,11 @@ class EventLoopMigratorTest {
     }
 
     @Override
+    public boolean isLent() {
+      return true;
+    }
+
+    @Override
     public boolean hasQueuedTasks() {
       return false;
     }

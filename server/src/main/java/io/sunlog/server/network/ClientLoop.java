@@ -43,6 +43,7 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
   /** The borrower's thread, during its turns. */
   private volatile @Nullable Thread borrowingThread;
 
+  private volatile boolean lent;
   private volatile long pollNanos = System.nanoTime();
   private volatile long intervalNanos;
   private final List<Runnable> afterPollTasks = new ArrayList<>();
@@ -168,6 +169,11 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
   }
 
   @Override
+  public boolean isLent() {
+    return lent;
+  }
+
+  @Override
   public boolean hasQueuedTasks() {
     return pendingTasks() > 0;
   }
@@ -211,7 +217,9 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
     getHandler().redirectWakeUps(borrower::announceTask);
     boolean accepted = borrower.offerLoan(loan, loadMeter.getLoadPercent());
     if (accepted) {
+      lent = true;
       loan.awaitEnd();
+      lent = false;
     }
     getHandler().redirectWakeUps(null);
     return accepted;

@@ -265,6 +265,18 @@ class ClientLoopTest {
   }
 
   @Test
+  void reportsItsLoanToOtherThreads() throws Exception {
+    ClientLoop clientLoop = (ClientLoop) loop;
+    while (!clientLoop.isLent()) {
+      exchangeByte(socket, 0);
+    }
+
+    stopProtocolThread();
+
+    await().until(() -> !clientLoop.isLent());
+  }
+
+  @Test
   void returnsToItsOwnThreadWhenRequestsEnd() throws Exception {
     exchangeUntilBorrowed();
 

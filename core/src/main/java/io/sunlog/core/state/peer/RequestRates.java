@@ -20,6 +20,14 @@ public final class RequestRates {
   /** A gateway with this share of the requests has the cluster's load interval. */
   private static final double MEAN_SHARE = 0.2;
 
+  private static final int ITERATIONS_PER_LOAD_INTERVAL = 5;
+
+  /** The same for a replica that no commit waits for. See journal/peripheral-replicas.md. */
+  private static final int MIN_ITERATIONS_PER_LOAD_INTERVAL = 2;
+
+  /** Each of the six gateways of three overlapping sales has a larger share. */
+  private static final double MAX_SMALL_SHARE = 0.125;
+
   private final IntPredicate isReporting;
   private final GatewayLoad[] loads;
   private final double[] readsPerSecond;
@@ -76,6 +84,22 @@ public final class RequestRates {
   public long computeLoadIntervalNanos(int gateway) {
     return (long)
         (computeLoadIntervalNanos() * Math.clamp(MEAN_SHARE / computeShare(gateway), 0.5, 2));
+  }
+
+  /**
+   * Returns the time for which input collects at {@code gateway} instead of waking it. No commit
+   * gets slower if its acknowledgements are {@code slackNanos} late.
+   */
+  public long computeIterationIntervalNanos(int gateway, long slackNanos) {
+    long loadNanos = computeLoadIntervalNanos(gateway);
+    return Math.clamp(
+        slackNanos,
+        loadNanos / ITERATIONS_PER_LOAD_INTERVAL,
+        loadNanos / MIN_ITERATIONS_PER_LOAD_INTERVAL);
+  }
+
+  public boolean hasSmallShare(int gateway) {
+    return computeShare(gateway) < MAX_SMALL_SHARE;
   }
 
   private double computeShare(int gateway, double[] rates) {
