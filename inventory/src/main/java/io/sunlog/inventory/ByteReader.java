@@ -64,6 +64,17 @@ final class ByteReader {
     throw new IllegalArgumentException("malformed number before offset " + position);
   }
 
+  void skipNumbers(int count) {
+    int next = position;
+    for (int remaining = count; remaining > 0; next++) {
+      if (next == bytes.length) {
+        throw new IllegalArgumentException("malformed number before offset " + next);
+      }
+      remaining -= ~bytes[next] >>> (Integer.SIZE - 1);
+    }
+    position = next;
+  }
+
   int readInt() {
     long value = readNumber();
     Limits.checkRange("an encoded integer", value, 0, Integer.MAX_VALUE);

@@ -96,8 +96,13 @@ final class ConflictSearch {
 
   /** Every pending write will get an index above the applied one of {@code inventory}. */
   long findLastConflict(EventQuery query, Inventory inventory) {
-    // A read of one reservation may have been answered without its event, which must not load here.
-    Event event = query instanceof GetReservation ? null : inventory.findEvent(query.eventId());
+    // A read of reservations may have been answered without its event, which must not load here.
+    Event event =
+        switch (query) {
+          case GetReservation _ -> null;
+          case ListReservations _ -> inventory.findResidentEvent(query.eventId());
+          default -> inventory.findEvent(query.eventId());
+        };
     if (event != null) {
       searchList(writes.getSettingWrites(), command -> command instanceof DeleteEvent);
       if (!(query instanceof ListReservations || query instanceof GetSeatMap)) {
@@ -120,6 +125,9 @@ final class ConflictSearch {
     } else if (query instanceof GetReservation get && inventory.hasEvent(get.eventId())) {
       searchList(writes.getSettingWrites(), command -> command instanceof DeleteEvent);
       searchReservation(get, inventory.getAppliedIndex());
+    } else if (query instanceof ListReservations list && inventory.hasEvent(list.eventId())) {
+      searchList(writes.getSettingWrites(), command -> command instanceof DeleteEvent);
+      searchAll(command -> canChangeList(null, list, command));
     } else {
       searchList(writes.getSettingWrites(), command -> command instanceof CreateEvent);
     }
@@ -274,7 +282,9 @@ final class ConflictSearch {
     return false;
   }
 
-  private boolean canChangeList(Event event, ListReservations query, EventCommand command) {
+  /** Without the {@code event}, any hold or order may be the buyer's. */
+  private boolean canChangeList(
+      @Nullable Event event, ListReservations query, EventCommand command) {
     String buyer = query.buyer();
     boolean listsHolds = query.kind() == ReservationKind.HOLD;
     return switch (command) {
@@ -291,10 +301,12 @@ final class ConflictSearch {
       case Command.CheckIn checkIn ->
           !listsHolds
               && (buyer.isEmpty()
+                  || event == null
                   || event.getTable(ReservationKind.ORDER).isOwnedBy(checkIn.orderId(), buyer));
       case ExpireHolds _ ->
           listsHolds
               && (buyer.isEmpty()
+                  || event == null
                   || hasMatchingHold(
                       command, id -> event.getTable(ReservationKind.HOLD).isOwnedBy(id, buyer)));
       case SetOnSale _,

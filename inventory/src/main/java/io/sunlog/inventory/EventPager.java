@@ -84,11 +84,13 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
       return new BuyerOrders(store, list).findLoads();
     }
     List<String> eventIds = selectLoads(List.of(CommandCodec.readEventId(query)));
-    if (eventIds.isEmpty() || !(decodeIfValid(query) instanceof Query.GetReservation get)) {
+    Query.EventQuery cold =
+        eventIds.isEmpty() ? null : ColdReservations.selectQuery(decodeIfValid(query));
+    if (cold == null) {
       return eventIds;
     }
-    return reservations.findAnswer(get) == null
-        ? List.of(ColdReservations.formatUnit(get))
+    return reservations.findAnswer(cold) == null
+        ? List.of(ColdReservations.formatUnit(cold))
         : List.of();
   }
 
@@ -122,7 +124,7 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
       var _ = store.getOrderIndex().loadEvents(search);
       return;
     }
-    Query.GetReservation query = ColdReservations.parseUnit(unit);
+    Query.EventQuery query = ColdReservations.parseUnit(unit);
     if (query == null) {
       var _ = store.loadEvent(unit, progress);
     } else {
@@ -154,7 +156,7 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   /** Returns the event that the load of {@code unit} can make resident, or an id of no event. */
   private static String getEventId(String unit) {
-    Query.GetReservation query = ColdReservations.parseUnit(unit);
+    Query.EventQuery query = ColdReservations.parseUnit(unit);
     return query == null ? unit : query.eventId();
   }
 

@@ -6,6 +6,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -16,7 +17,11 @@ final class EventPart {
 
   private final int length;
   private final long checksum;
-  private volatile Snapshot content;
+
+  /** If {@link #storedOffset} is not negative, the stored bytes of the whole event. */
+  private Snapshot content;
+
+  private long storedOffset = -1;
 
   EventPart(int length, long crc, Snapshot content) {
     this.length = length;
@@ -53,13 +58,44 @@ final class EventPart {
   static void locateParts(List<EventPart> parts, StoredBytes bytes) {
     long offset = 0;
     for (EventPart part : parts) {
-      part.content = bytes.sliceRange(offset, part.length);
+      part.setLocation(bytes, offset);
       offset += part.length;
     }
     if (offset != bytes.getLength()) {
       throw new IllegalStateException(
           "the parts have " + offset + " bytes, expected " + bytes.getLength());
     }
+  }
+
+  /** Returns the contents of {@code parts}, with one range for those that are adjacent on disk. */
+  @SuppressWarnings("ReferenceEquality")
+  static List<Snapshot> mergeContents(List<EventPart> parts) {
+    List<Snapshot> contents = new ArrayList<>();
+    Snapshot rangeContent = null;
+    long rangeStart = 0;
+    long rangeEnd = 0;
+    for (EventPart part : parts) {
+      synchronized (part) {
+        if (part.content == rangeContent && part.storedOffset == rangeEnd) {
+          contents.removeLast();
+        } else {
+          rangeContent = part.content;
+          rangeStart = part.storedOffset;
+        }
+        rangeEnd = part.storedOffset + part.length;
+      }
+      contents.add(sliceContent(rangeContent, rangeStart, rangeEnd - rangeStart));
+    }
+    return contents;
+  }
+
+  private static Snapshot sliceContent(Snapshot content, long storedOffset, long length) {
+    return storedOffset < 0 ? content : ((StoredBytes) content).sliceRange(storedOffset, length);
+  }
+
+  private synchronized void setLocation(StoredBytes eventBytes, long offset) {
+    content = eventBytes;
+    storedOffset = offset;
   }
 
   int getLength() {
@@ -70,16 +106,16 @@ final class EventPart {
     return checksum;
   }
 
-  Snapshot getContent() {
-    return content;
+  synchronized Snapshot getContent() {
+    return sliceContent(content, storedOffset, length);
   }
 
   /** Returns the heap of the content, which is 0 if that is on disk. */
-  long getHeapBytes() {
+  synchronized long getHeapBytes() {
     return content instanceof SizedPart sized ? sized.getHeapBytes() : 0;
   }
 
-  boolean isStored() {
+  synchronized boolean isStored() {
     return content instanceof StoredBytes;
   }
 }

@@ -17,6 +17,7 @@ import io.sunlog.inventory.Result.SeatMapPage;
 import io.sunlog.inventory.Result.SeatRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the queries on one event. */
@@ -115,14 +116,20 @@ final class EventQueries {
   }
 
   private static Result listReservations(ReservationTable table, ListReservations query) {
+    table.prepareSharedReads();
+    return listReservations(query, afterId -> table.findNextOfBuyer(query.buyer(), afterId));
+  }
+
+  /** {@code finder} returns the query's next reservation after an id, or null. */
+  static Result listReservations(
+      ListReservations query, LongFunction<@Nullable Reservation> finder) {
     List<Reservation> page = new ArrayList<>();
     int seatCount = 0;
-    table.prepareSharedReads();
-    Reservation next = table.findNextOfBuyer(query.buyer(), query.afterId());
+    Reservation next = finder.apply(query.afterId());
     while (next != null && page.size() < query.limit() && seatCount < Limits.MAX_PAGE_SEATS) {
       page.add(next);
       seatCount += next.seats().length;
-      next = table.findNextOfBuyer(query.buyer(), next.id());
+      next = finder.apply(next.id());
     }
     return new ReservationPage(query.kind(), page, next != null);
   }

@@ -130,6 +130,16 @@ final class EventReader {
    * Returns a table with the next event's page that would have {@code id}, and reads no further.
    */
   ReservationTable readPageFor(ReservationKind kind, long id) throws IOException {
+    for (ReservationTable page = readNextPage(kind); page != null; page = readNextPage(kind)) {
+      if (ReservationId.compareIds(page.getLastId(), id) >= 0) {
+        return page;
+      }
+    }
+    return new ReservationTable(kind);
+  }
+
+  /** Returns an unindexed table with the event's next page of {@code kind}, or null at the end. */
+  @Nullable ReservationTable readNextPage(ReservationKind kind) throws IOException {
     SnapshotPart pageKind =
         kind == ReservationKind.HOLD ? SnapshotPart.HOLD_PAGE : SnapshotPart.ORDER_PAGE;
     while (peekKind() != SnapshotPart.END
@@ -138,16 +148,14 @@ final class EventReader {
       if (part == pageKind) {
         ReservationTable page = new ReservationTable(kind);
         page.restorePage(input);
-        if (ReservationId.compareIds(page.getLastId(), id) >= 0) {
-          return page;
-        }
+        return page;
       } else if (part == SnapshotPart.HOLD_PAGE) {
         var _ = RecordPage.readPage(part, input);
       } else {
         SnapshotPart.readBody(input);
       }
     }
-    return new ReservationTable(kind);
+    return null;
   }
 
   private SnapshotPart startPart() throws IOException {

@@ -33,8 +33,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventStore {
   /** The source of a load: the {@code image} of a slot, or else a {@code location}. */
-  private record Source(
-      long fileGeneration, @Nullable EventImage image, Catalog.@Nullable Location location) {}
+  record Source(
+      long fileGeneration, @Nullable EventImage image, Catalog.@Nullable Location location) {
+    EventEntry getEntry() {
+      return location == null ? Objects.requireNonNull(image).getEntry() : location.entry();
+    }
+
+    InputStream openStream() {
+      return location == null
+          ? new PartsInput(Objects.requireNonNull(image).getParts())
+          : location.bytes().openStream();
+    }
+  }
 
   private final EventTable residentEvents = new EventTable();
   private final SeatLayouts layouts = new SeatLayouts();
@@ -313,12 +323,7 @@ final class EventStore {
   }
 
   boolean needsLoad(String eventId) {
-    if (residentEvents.findEvent(eventId) != null) {
-      return false;
-    }
-    synchronized (this) {
-      return findSource(eventId) != null;
-    }
+    return findEvictedEvent(eventId) != null;
   }
 
   /** Describes the event without loading it, or returns null if none exists. */
@@ -407,15 +412,19 @@ final class EventStore {
     }
   }
 
-  /** Returns the bytes of an event that is not resident and equals its stored version, or null. */
-  Catalog.@Nullable Location findUnchangedEvent(String eventId) {
+  /** Returns null if the event is resident or does not exist. */
+  @Nullable Source findEvictedEvent(String eventId) {
     if (residentEvents.findEvent(eventId) != null) {
       return null;
     }
     synchronized (this) {
-      Source source = findSource(eventId);
-      return source == null ? null : source.location();
+      return findSource(eventId);
     }
+  }
+
+  /** Loads nothing. */
+  @Nullable Event findResidentEvent(String eventId) {
+    return residentEvents.findEvent(eventId);
   }
 
   boolean needsSnapshot() {
@@ -438,7 +447,7 @@ final class EventStore {
         }
       }
       try {
-        Event event = adoptEvent(source, readEvent(source, progress));
+        Event event = adoptEvent(source, parseEvent(source.openStream(), source.getEntry(), progress));
         if (event != null) {
           return event;
         }
@@ -470,15 +479,6 @@ final class EventStore {
     }
     Catalog.Location location = catalog.findEvent(eventId);
     return location == null ? null : new Source(fileGeneration, null, location);
-  }
-
-  private EventReader.Parsed readEvent(Source source, Runnable progress) throws IOException {
-    if (source.location() != null) {
-      return parseEvent(
-          source.location().bytes().openStream(), source.location().entry(), progress);
-    }
-    EventImage image = Objects.requireNonNull(source.image());
-    return parseEvent(new PartsInput(image.getParts()), image.getEntry(), progress);
   }
 
   private EventReader.Parsed parseEvent(InputStream input, EventEntry expected, Runnable progress)

@@ -223,8 +223,8 @@ public final class Inventory implements StateMachine {
     } catch (IllegalArgumentException malformed) {
       return ResultCodec.encodeResult(new Rejected(Rejection.MALFORMED_REQUEST));
     }
-    byte[] coldAnswer =
-        decoded instanceof Query.GetReservation get ? coldReservations.findAnswer(get) : null;
+    EventQuery cold = ColdReservations.selectQuery(decoded);
+    byte[] coldAnswer = cold == null ? null : coldReservations.findAnswer(cold);
     if (coldAnswer != null) {
       return coldAnswer;
     }
@@ -331,6 +331,10 @@ public final class Inventory implements StateMachine {
 
   @Nullable Event findEvent(String eventId) {
     return events.findEvent(eventId);
+  }
+
+  @Nullable Event findResidentEvent(String eventId) {
+    return events.findResidentEvent(eventId);
   }
 
   boolean hasEvent(String eventId) {

@@ -171,8 +171,8 @@ final class InventoryCapture implements PagedSnapshot {
       entries.add(change.image().getEntry());
       for (EventPart part : change.image().getParts()) {
         heapBytes += part.getHeapBytes();
-        parts.add(part.getContent());
       }
+      parts.addAll(EventPart.mergeContents(change.image().getParts()));
     }
   }
 

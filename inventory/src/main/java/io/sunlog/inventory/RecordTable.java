@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +107,20 @@ final class RecordTable {
       }
     }
     return pageIndex + 1 < pageCount ? getPage(pageIndex + 1).getId(0) : 0;
+  }
+
+  /** Returns the lowest id above {@code afterId} whose record passes {@code test}, or 0. */
+  long findNextId(long afterId, Predicate<ByteReader> test) {
+    ByteReader reader = new ByteReader();
+    for (int index = Math.max(0, findPageIndex(afterId)); index < pageCount; index++) {
+      RecordPage page = getPage(index);
+      for (int slot = page.findSlotAfter(afterId); slot < page.getCount(); slot++) {
+        if (test.test(page.seekRecord(slot, reader))) {
+          return page.getId(slot);
+        }
+      }
+    }
+    return 0;
   }
 
   /** Removes the existing record {@code id}. */

@@ -243,6 +243,25 @@ final class ReservationTable {
     return null;
   }
 
+  /** As {@link #findNextOfBuyer}, but it reads the records in order, and needs no index. */
+  @Nullable Reservation scanForBuyer(String buyer, long afterId) {
+    ByteSlice expected = ByteSlice.encodeText(buyer);
+    ByteSlice actual = new ByteSlice();
+    long id =
+        records.findNextId(
+            afterId, reader -> buyer.isEmpty() || readBuyer(reader, actual).equals(expected));
+    return id == 0 ? null : getReservation(id);
+  }
+
+  /** Points {@code buyer} at that of the record at which {@code reader} is. */
+  private static ByteSlice readBuyer(ByteReader reader, ByteSlice buyer) {
+    if (reader.skipZero()) {
+      reader.skipNumbers(reader.readLength());
+    }
+    reader.skipNumbers(reader.readLength());
+    return reader.readSlice(buyer);
+  }
+
   /**
    * Returns the order that {@code buyer} made of {@code holdId}. It must be among the buyer's first
    * {@link Limits#MAX_SEARCHED_ORDERS} after the hold.
@@ -383,11 +402,7 @@ final class ReservationTable {
     ByteSlice buyer = new ByteSlice();
     records.visitLastRecords(
         unindexedCount,
-        (id, reader) -> {
-          TicketStates.readPrefix(reader);
-          reader.readSeats();
-          buyerIndex.addPair(reader.readSlice(buyer).hashCode(), id);
-        });
+        (id, reader) -> buyerIndex.addPair(readBuyer(reader, buyer).hashCode(), id));
     lastIndexedId = records.getLastId();
     unindexedCount = 0;
   }
