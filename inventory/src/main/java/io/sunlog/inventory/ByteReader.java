@@ -24,6 +24,10 @@ final class ByteReader {
     return this;
   }
 
+  byte[] getArray() {
+    return bytes;
+  }
+
   int getPosition() {
     return position;
   }
@@ -108,6 +112,13 @@ final class ByteReader {
     int length = readLength();
     position += length;
     return slice.moveTo(bytes, position - length, position);
+  }
+
+  /** Moves past the next byte string or text, and returns its length. */
+  int skipBytes() {
+    int length = readLength();
+    position += length;
+    return length;
   }
 
   byte[] readBytes() {

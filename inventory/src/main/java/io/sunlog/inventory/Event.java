@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state and the write rules of one event. */
@@ -49,6 +50,12 @@ final class Event {
           : null;
     }
   }
+
+  /**
+   * The load of a larger event derives its owners and buyer indexes. For this many seats that takes
+   * up to 15 ms, during which a command or query that needs them keeps others waiting.
+   */
+  private static final int MAX_DEFERRING_SEATS = 1 << 17;
 
   private final String id;
   private final int maxSeatsPerBuyer;
@@ -163,18 +170,30 @@ final class Event {
     holds.forEachReservation(hold -> schedule.addHold(getId(), hold));
   }
 
-  /** Derives the seats and buyer indexes after {@link #restorePart}. It uses no shared state. */
+  /** Derives the seats' states after {@link #restorePart}. It uses no shared state. */
   void indexRestoredParts(Runnable progress) {
-    holds.indexRestoredPages(seats::setOwner);
-    orders.indexRestoredPages(
-        (sold, orderId) -> {
-          seats.setOwner(sold, -orderId);
-          progress.run();
-        });
+    seats.restoreOwnedSeats(
+        holds.indexRestoredPages(seats.getSeatCount(), progress),
+        orders.indexRestoredPages(seats.getSeatCount(), progress),
+        this::forEachOwner);
+    if (seats.getSeatCount() > MAX_DEFERRING_SEATS) {
+      buildDeferredIndexes(progress);
+    }
     Channels channels = seats.findChannels();
     if (channels != null) {
       channels.getCodes().indexRestoredPages(channels.getCount());
     }
+  }
+
+  private void forEachOwner(ObjLongConsumer<int[]> listener) {
+    holds.forEachOwner(listener);
+    orders.forEachOwner((sold, orderId) -> listener.accept(sold, -orderId));
+  }
+
+  private void buildDeferredIndexes(Runnable progress) {
+    seats.deriveOwners(progress);
+    holds.buildDeferredIndex(progress);
+    orders.buildDeferredIndex(progress);
   }
 
   private EventSettings createSettingsPart() {
@@ -310,6 +329,7 @@ final class Event {
 
   /** {@code layout} starts with the present sections and categories. */
   void extendToLayout(SeatLayout layout) {
+    buildDeferredIndexes(() -> {});
     seats = seats.extendToLayout(layout);
     definitionBytes = MemoryModel.computeEventBytes(layout.getPlan());
     settingsPart = createSettingsPart();

@@ -35,6 +35,10 @@ final class RecordTable {
     this.pageKind = pageKind;
   }
 
+  int getPageCount() {
+    return pageCount;
+  }
+
   int getRecordCount() {
     return recordCount;
   }
@@ -244,7 +248,7 @@ final class RecordTable {
     return page;
   }
 
-  private RecordPage getPage(int pageIndex) {
+  RecordPage getPage(int pageIndex) {
     return pageIndex == pageCount - 1
         ? Objects.requireNonNull(lastPage)
         : earlierPages.get(pageIndex);

@@ -17,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The holds, or the orders, of one event, by id and by buyer. The newest enter the buyer index in a
  * batch, or when it is searched: most holds end before that, and a batch takes fewer cache misses.
+ * A restored table has no index until it has been searched several times.
  */
 final class ReservationTable {
   private static final int MAX_UNINDEXED_COUNT = 512;
 
   /** A buyer with this many reservations gets a summary once a command would read them all. */
   private static final int MIN_SUMMARIZED_COUNT = 32;
+
+  /** Building the index costs about as much as this many scans of all records. */
+  private static final int MAX_SCAN_COUNT = 8;
 
   private final ReservationKind kind;
   private final RecordTable records;
@@ -32,6 +36,10 @@ final class ReservationTable {
   private long lastIndexedId;
 
   private int unindexedCount;
+
+  /** While this is positive, the index is empty, and each search scans the records instead. */
+  private volatile int remainingScanCount;
+
   private long modelledBytes;
   private long readCount;
 
@@ -59,7 +67,9 @@ final class ReservationTable {
    * command of another event can do so at the same time.
    */
   synchronized void prepareSharedReads() {
-    updateBuyerIndex();
+    if (remainingScanCount == 0) {
+      updateBuyerIndex();
+    }
   }
 
   @Nullable RecordPage findLastPage() {
@@ -110,7 +120,7 @@ final class ReservationTable {
     records.appendRecord(reservation.id(), body.getArray(), body.getSize());
     modelledBytes += MemoryModel.computeReservationBytes(kind, reservation);
     countTicketStates(reservation.ticketStates(), 1);
-    if (++unindexedCount >= MAX_UNINDEXED_COUNT) {
+    if (++unindexedCount >= MAX_UNINDEXED_COUNT && remainingScanCount == 0) {
       updateBuyerIndex();
     }
   }
@@ -230,6 +240,9 @@ final class ReservationTable {
     if (buyer.isEmpty()) {
       return findReservation(records.findNextId(afterId));
     }
+    if (remainingScanCount > 0 && countScan()) {
+      return scanForBuyer(buyer, afterId);
+    }
     updateBuyerIndex();
     int hash = hashBuyer(buyer);
     for (long id = buyerIndex.findNextId(hash, afterId);
@@ -326,25 +339,73 @@ final class ReservationTable {
     records.restorePage(input);
   }
 
-  /** Builds the buyer index, and passes each reservation's seats and id to {@code listener}. */
-  void indexRestoredPages(ObjLongConsumer<int[]> listener) {
+  /** Derives the sizes and the codes' uses, and returns the seats. It builds no buyer index. */
+  RestoredSeats indexRestoredPages(int seatCount, Runnable progress) {
+    RestoredSeats seats = new RestoredSeats(seatCount);
+    ByteReader reader = new ByteReader();
+    for (int index = 0; index < records.getPageCount(); index++) {
+      long pageBytes = readRestoredPage(records.getPage(index), reader, seats, progress);
+      modelledBytes += pageBytes;
+    }
+    unindexedCount = records.getRecordCount();
+    remainingScanCount = isEmpty() ? 0 : MAX_SCAN_COUNT;
+    return seats;
+  }
+
+  /** Returns the modelled size of the page's records, without their ticket states. */
+  private long readRestoredPage(
+      RecordPage page, ByteReader reader, RestoredSeats seats, Runnable progress) {
+    long pageBytes = 0;
+    for (int slot = 0; slot < page.getCount(); slot++) {
+      if (page.seekRecord(slot, reader).skipZero()) {
+        countTicketStates(reader.readSeats(), 1);
+      }
+      int seatCount = seats.readSeats(reader);
+      int buyerBytes = reader.skipBytes();
+      reader.readNumber(); // The deadline precedes the payment reference.
+      pageBytes +=
+          MemoryModel.computeReservationBytes(kind, seatCount, buyerBytes, reader.readLength());
+      progress.run();
+    }
+    return pageBytes;
+  }
+
+  /** Passes each reservation's seats and id to {@code listener}. */
+  void forEachOwner(ObjLongConsumer<int[]> listener) {
+    records.visitRecords(
+        (id, reader) -> {
+          TicketStates.readPrefix(reader);
+          listener.accept(reader.readSeats(), id);
+        });
+  }
+
+  /** Builds the buyer index of a restored table, unless that has been done. */
+  synchronized void buildDeferredIndex(Runnable progress) {
+    if (remainingScanCount == 0) {
+      return;
+    }
     IntBuffer hashes = IntBuffer.allocate(records.getRecordCount());
     LongBuffer ids = LongBuffer.allocate(records.getRecordCount());
     ByteSlice buyer = new ByteSlice();
     records.visitRecords(
         (id, reader) -> {
-          countTicketStates(TicketStates.readPrefix(reader), 1);
-          int[] seats = reader.readSeats();
-          listener.accept(seats, id);
-          hashes.put(reader.readSlice(buyer).hashCode());
+          hashes.put(readBuyer(reader, buyer).hashCode());
           ids.put(id);
-          reader.readNumber(); // The deadline precedes the payment reference.
-          modelledBytes +=
-              MemoryModel.computeReservationBytes(
-                  kind, seats.length, buyer.getLength(), reader.readLength());
+          progress.run();
         });
     buyerIndex.loadPairs(hashes.array(), ids.array());
     lastIndexedId = records.getLastId();
+    unindexedCount = 0;
+    remainingScanCount = 0;
+  }
+
+  /** Returns false instead of the last scan, for which the index must be built. */
+  private synchronized boolean countScan() {
+    if (remainingScanCount <= 1) {
+      return false;
+    }
+    remainingScanCount = remainingScanCount - 1;
+    return true;
   }
 
   /** {@code sign} is 1 if {@code ticketStates} join the table, and -1 if they leave it. */
@@ -396,6 +457,9 @@ final class ReservationTable {
   }
 
   private void updateBuyerIndex() {
+    if (remainingScanCount > 0) {
+      buildDeferredIndex(() -> {});
+    }
     if (unindexedCount == 0) {
       return;
     }

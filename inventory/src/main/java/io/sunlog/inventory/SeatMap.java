@@ -7,7 +7,9 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeatMap extends SeatSearch {
   private static final int[] NO_COUNTS = {};
+
+  /** In {@link #owners}, a block with held or sold seats whose owners have not been derived. */
+  private static final long[] DEFERRED_OWNERS = {};
+
+  /** Stands for the id of a hold or order in such a block. No id is this high. */
+  private static final long DEFERRED_ID = Long.MAX_VALUE;
 
   /** Each value's 8 bits, as the lowest bits of 8 bytes. */
   private static final long[] BITS_AS_BYTES =
@@ -54,6 +62,9 @@ final class SeatMap extends SeatSearch {
   private int ownerSlotCount;
   private @Nullable UndoLog undoLog;
 
+  /** Passes the seats and the owner of each hold and order. Null if no block is deferred. */
+  private @Nullable Consumer<ObjLongConsumer<int[]>> ownerSource;
+
   SeatMap(SeatLayout layout) {
     super(layout);
     counts = new int[2 * layout.getSections().size()];
@@ -67,6 +78,9 @@ final class SeatMap extends SeatSearch {
 
   /** Returns the map that replaces this one. {@code extended} starts with this map's layout. */
   SeatMap extendToLayout(SeatLayout extended) {
+    if (ownerSource != null) {
+      throw new IllegalStateException("deriveOwners must precede an extension");
+    }
     SeatMap map = new SeatMap(extended);
     System.arraycopy(bits, 0, map.bits, 0, bits.length);
     System.arraycopy(owners, 0, map.owners, 0, owners.length);
@@ -113,7 +127,9 @@ final class SeatMap extends SeatSearch {
   long prefetchOwner(int seat) {
     int block = layout.findBlock(seat);
     long[] blockOwners = owners[block];
-    return blockOwners == null ? 0 : blockOwners[seat - layout.getBlockStart(block)];
+    return blockOwners == null || blockOwners.length == 0
+        ? 0
+        : blockOwners[seat - layout.getBlockStart(block)];
   }
 
   SeatLayout getLayout() {
@@ -183,14 +199,92 @@ final class SeatMap extends SeatSearch {
     return (getTakenBits(seat / Long.SIZE) & (1L << seat)) == 0;
   }
 
-  /** Returns 0 if {@code seat} is free or blocked, the hold id, or the negated order id. */
+  /**
+   * Returns 0 if {@code seat} is free or blocked, the hold id, or the negated order id. It may read
+   * the holds and orders, so it must not be called during a command.
+   */
   long getOwner(int seat) {
+    if (Math.abs(getOwnerIfDerived(seat)) == DEFERRED_ID) {
+      deriveOwners(() -> {});
+    }
+    return getOwnerIfDerived(seat);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long getOwnerIfDerived(int seat) {
     if (isFree(seat)) {
       return 0;
     }
     int block = layout.findBlock(seat);
     long[] blockOwners = owners[block];
+    if (blockOwners == DEFERRED_OWNERS) {
+      boolean sold = (getSoldBits(seat / Long.SIZE) & (1L << seat)) != 0;
+      return isBlocked(seat) ? 0 : sold ? -DEFERRED_ID : DEFERRED_ID;
+    }
     return blockOwners == null ? 0 : blockOwners[seat - layout.getBlockStart(block)];
+  }
+
+  /**
+   * Marks the seats of the restored holds and orders, before any search. Their owners are read from
+   * {@code source} when one is needed.
+   */
+  void restoreOwnedSeats(
+      RestoredSeats held, RestoredSeats sold, Consumer<ObjLongConsumer<int[]>> source) {
+    ownerSource = source;
+    for (int block = 0; block < owners.length; block++) {
+      int section = layout.getSectionOfBlock(block);
+      int start = layout.getBlockStart(block);
+      int end = layout.getBlockStart(block + 1);
+      for (int from = start, to; from < end; from = to) {
+        to = findCategoryEnd(section, from, end);
+        restoreRange(section, from, to, held, sold);
+      }
+      if (hasOwnedSeat(start, end)) {
+        owners[block] = DEFERRED_OWNERS;
+        ownerSlotCount += end - start;
+      }
+    }
+  }
+
+  /** The seats [{@code from}, {@code to}) of {@code section} have one category. */
+  private void restoreRange(int section, int from, int to, RestoredSeats held, RestoredSeats sold) {
+    int addedHeldCount = 0;
+    int addedSoldCount = 0;
+    for (int word = from / Long.SIZE; word * Long.SIZE < to; word++) {
+      long soldBits = sold.getBits(word) & getRangeBits(word, from, to);
+      long heldBits = held.getBits(word) & getRangeBits(word, from, to) & ~soldBits;
+      bits[2 * word] |= heldBits | soldBits;
+      bits[2 * word + 1] |= soldBits;
+      addedHeldCount += Long.bitCount(heldBits);
+      addedSoldCount += Long.bitCount(soldBits);
+    }
+    addToCounts(section, from, addedHeldCount, addedSoldCount);
+  }
+
+  /** Derives the owners of all blocks that lack them. */
+  @SuppressWarnings("ReferenceEquality")
+  void deriveOwners(Runnable progress) {
+    if (ownerSource == null) {
+      return;
+    }
+    for (int block = 0; block < owners.length; block++) {
+      if (owners[block] == DEFERRED_OWNERS) {
+        owners[block] = new long[layout.getBlockStart(block + 1) - layout.getBlockStart(block)];
+      }
+    }
+    ownerSource.accept(
+        (seats, owner) -> {
+          for (int index = 0; index < seats.length; ) {
+            int block = layout.findBlock(seats[index]);
+            int start = layout.getBlockStart(block);
+            long[] blockOwners = getWritableOwners(block);
+            do {
+              blockOwners[seats[index++] - start] = owner;
+            } while (index < seats.length && seats[index] - start < blockOwners.length);
+          }
+          progress.run();
+        });
+    ownerSource = null;
   }
 
   /** Sets the value that {@link #getOwner} returns for each of {@code seats}. */
@@ -207,7 +301,7 @@ final class SeatMap extends SeatSearch {
   private Runnable captureOwners(int[] seats) {
     long[] previous = new long[seats.length];
     for (int index = 0; index < seats.length; index++) {
-      previous[index] = getOwner(seats[index]);
+      previous[index] = getOwnerIfDerived(seats[index]);
     }
     return () -> {
       for (int index = 0; index < seats.length; index++) {
@@ -216,10 +310,16 @@ final class SeatMap extends SeatSearch {
     };
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void setSeatOwner(int seat, long owner) {
     int block = layout.findBlock(seat);
     setState(seat, layout.getSectionOfBlock(block), owner != 0 ? 1 : 0, owner < 0 ? 1 : 0);
-    getWritableOwners(block)[seat - layout.getBlockStart(block)] = owner;
+    long[] blockOwners = getWritableOwners(block);
+    if (Math.abs(owner) == DEFERRED_ID) {
+      owners[block] = DEFERRED_OWNERS; // An undo refills a block that had become empty.
+    } else if (blockOwners != DEFERRED_OWNERS) {
+      blockOwners[seat - layout.getBlockStart(block)] = owner;
+    }
     if (owner == 0) {
       releaseOwnersIfEmpty(block);
     }
@@ -353,14 +453,19 @@ final class SeatMap extends SeatSearch {
     int wasSold = (int) (getSoldBits(word) >>> seat) & 1;
     bits[2 * word] ^= (long) (taken ^ wasTaken) << seat;
     bits[2 * word + 1] ^= (long) (sold ^ wasSold) << seat;
-    counts[2 * section] += (taken - sold) - (wasTaken - wasSold);
-    counts[2 * section + 1] += sold - wasSold;
-    heldCount += (taken - sold) - (wasTaken - wasSold);
-    soldCount += sold - wasSold;
+    addToCounts(section, seat, (taken - sold) - (wasTaken - wasSold), sold - wasSold);
+  }
+
+  /** Counts seats of the category of {@code seat}, which is in {@code section}. */
+  private void addToCounts(int section, int seat, int addedHeldCount, int addedSoldCount) {
+    counts[2 * section] += addedHeldCount;
+    counts[2 * section + 1] += addedSoldCount;
+    heldCount += addedHeldCount;
+    soldCount += addedSoldCount;
     if (categoryCounts != null) {
       int category = layout.findCategory(section, seat);
-      categoryCounts[3 * category] += (taken - sold) - (wasTaken - wasSold);
-      categoryCounts[3 * category + 1] += sold - wasSold;
+      categoryCounts[3 * category] += addedHeldCount;
+      categoryCounts[3 * category + 1] += addedSoldCount;
     }
   }
 
@@ -401,20 +506,23 @@ final class SeatMap extends SeatSearch {
       return flipRange(target, from, to, changingBits);
     }
     int section = layout.getSectionOfBlock(block);
-    int sectionStart = layout.getSectionStart(section);
     int totalCount = 0;
     for (int seat = from; seat < to; ) {
-      int end =
-          sectionStart
-              + layout
-                  .getCategories()
-                  .findCategoryEnd(section, seat - sectionStart, to - sectionStart);
+      int end = findCategoryEnd(section, seat, to);
       int count = flipRange(target, seat, end, changingBits);
       categoryCounts[3 * layout.findCategory(section, seat) + 2] += sign * count;
       totalCount += count;
       seat = end;
     }
     return totalCount;
+  }
+
+  /** Returns the end of the seats from {@code from} on that have its category, up to {@code to}. */
+  private int findCategoryEnd(int section, int from, int to) {
+    int start = layout.getSectionStart(section);
+    return categoryCounts == null
+        ? to
+        : start + layout.getCategories().findCategoryEnd(section, from - start, to - start);
   }
 
   private int flipRange(BlockedSeats target, int from, int to, IntToLongFunction changingBits) {
