@@ -57,6 +57,9 @@ final class Event {
    */
   private static final int MAX_DEFERRING_SEATS = 1 << 17;
 
+  /** An order looks its event up twice, and so does a query with a conflict test. */
+  private static final int MAX_LOOKUPS_PER_REQUEST = 2;
+
   private final String id;
   private final int maxSeatsPerBuyer;
   private final ExpirySchedule schedule;
@@ -75,6 +78,9 @@ final class Event {
 
   /** Only a hint for the eviction, so threads share it without synchronization. */
   private boolean used = true;
+
+  /** Also a hint. It stops above {@link #MAX_LOOKUPS_PER_REQUEST}. */
+  private byte lookupCount;
 
   private EventSettings settingsPart;
 
@@ -118,6 +124,14 @@ final class Event {
     if (!used) {
       used = true;
     }
+    if (lookupCount <= MAX_LOOKUPS_PER_REQUEST) {
+      lookupCount++;
+    }
+  }
+
+  /** Returns whether the event has been used since its load, but probably only once. */
+  boolean hasServedOneRequest() {
+    return lookupCount > 0 && lookupCount <= MAX_LOOKUPS_PER_REQUEST;
   }
 
   /** Returns whether the event has been used since the last call. */

@@ -54,6 +54,7 @@ final class EventStore {
   private final OrderBackfill backfill = new OrderBackfill(this);
   private final OpenCaptures captures = new OpenCaptures();
   private final HeapAccount account = new HeapAccount(captures);
+  private final Probation probation = new Probation(account);
   private final EvictedChanges evictedChanges = new EvictedChanges(this, account, captures);
 
   /** Only the owner changes it, under the lock. */
@@ -517,7 +518,11 @@ final class EventStore {
       slot.image = image.withEvent(event, table);
     }
     makeResident(slot, new EventSlot.Resident(event, table));
-    evictedBytes -= image.getEntry().summary().modelledBytes();
+    long eventBytes = image.getEntry().summary().modelledBytes();
+    evictedBytes -= eventBytes;
+    if (totals.getEventBytes() + totals.getIndexBytes() > account.getLimit()) {
+      probation.recordLoad(slot, eventBytes);
+    }
     return event;
   }
 
@@ -558,7 +563,7 @@ final class EventStore {
   }
 
   private void evictToLimit() {
-    while (getResidentBytes() > account.getResidentLimit()) {
+    while (probation.isOverLimit() || getResidentBytes() > account.getResidentLimit()) {
       EventSlot victim = selectVictim();
       if (victim == null) {
         return;
@@ -569,6 +574,10 @@ final class EventStore {
   }
 
   private synchronized @Nullable EventSlot selectVictim() {
+    EventSlot usedOnce = probation.takeVictim();
+    if (usedOnce != null || getResidentBytes() <= account.getResidentLimit()) {
+      return usedOnce;
+    }
     int count = evictionOrder.size() > account.getKeptEventCount() ? evictionOrder.size() : 0;
     for (int step = 0; step < 2 * count; step++) {
       EventSlot slot = evictionOrder.getFirst();
@@ -726,6 +735,7 @@ final class EventStore {
   private void removeResident(EventSlot slot, Event event) {
     slot.resident = null;
     evictionOrder.remove(slot);
+    probation.removeSlot(slot);
     account.recordResidency(slot.eventId, false);
     residentEvents.removeEvent(event);
     layouts.releaseLayout(event.getSeats().getLayout());

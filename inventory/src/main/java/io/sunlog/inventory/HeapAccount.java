@@ -62,6 +62,10 @@ final class HeapAccount {
     limitBytes = Math.min(newLimitBytes, Long.MAX_VALUE / 4);
   }
 
+  long getLimit() {
+    return limitBytes;
+  }
+
   /** Returns the size to which the resident events and the indexes are evicted. */
   long getResidentLimit() {
     long limit = limitBytes;
