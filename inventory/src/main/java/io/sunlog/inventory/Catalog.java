@@ -3,6 +3,8 @@ package io.sunlog.inventory;
 import io.sunlog.statemachine.StoredBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -16,6 +18,37 @@ final class Catalog {
 
   /** An event's {@code entry}, the {@code page} that has it, and its {@code bytes}. */
   record Location(EventEntry entry, CatalogPage page, StoredBytes bytes) {}
+
+  /** Finds events by ascending id, and so decodes each entry once. One thread may use it. */
+  final class Cursor {
+    private int pageIndex = -1;
+    private Iterator<EventEntry> laterEntries = Collections.emptyIterator();
+
+    /** The last decoded entry of the page, or null before its first. */
+    private @Nullable EventEntry entry;
+
+    private long endOffset;
+
+    /** {@code eventId} is not below that of an earlier call. */
+    @Nullable Location findEvent(String eventId) {
+      int index = findPageIndex(eventId);
+      if (index != pageIndex) {
+        pageIndex = index;
+        laterEntries = pages.get(index).iterateEntries();
+        entry = null;
+        endOffset = offsets[index];
+      }
+      while ((entry == null || entry.getEventId().compareTo(eventId) < 0)
+          && laterEntries.hasNext()) {
+        entry = laterEntries.next();
+        endOffset += entry.length();
+      }
+      return entry == null || !entry.getEventId().equals(eventId)
+          ? null
+          : new Location(
+              entry, pages.get(index), sliceEvents(endOffset - entry.length(), entry.length()));
+    }
+  }
 
   private final List<CatalogPage> pages;
   private final String[] firstEventIds;
@@ -45,18 +78,7 @@ final class Catalog {
   }
 
   @Nullable Location findEvent(String eventId) {
-    int index = findPageIndex(eventId);
-    if (index < 0) {
-      return null;
-    }
-    long offset = offsets[index];
-    for (EventEntry entry : pages.get(index).decodeEntries()) {
-      if (entry.getEventId().equals(eventId)) {
-        return new Location(entry, pages.get(index), sliceEvents(offset, entry.length()));
-      }
-      offset += entry.length();
-    }
-    return null;
+    return new Cursor().findEvent(eventId);
   }
 
   /** Returns the ids of the events that have a byte in [{@code from}, {@code to}). */

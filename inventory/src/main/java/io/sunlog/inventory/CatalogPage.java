@@ -4,6 +4,7 @@ import io.sunlog.statemachine.Snapshot;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -53,11 +54,24 @@ final class CatalogPage implements Snapshot {
 
   List<EventEntry> decodeEntries() {
     List<EventEntry> entries = new ArrayList<>(TARGET_ENTRY_COUNT);
-    for (ByteReader reader = new ByteReader().moveTo(records, 0);
-        reader.getPosition() < records.length; ) {
-      entries.add(EventEntry.readFrom(reader));
-    }
+    iterateEntries().forEachRemaining(entries::add);
     return entries;
+  }
+
+  /** Decodes an entry at each step. */
+  Iterator<EventEntry> iterateEntries() {
+    ByteReader reader = new ByteReader().moveTo(records, 0);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return reader.getPosition() < records.length;
+      }
+
+      @Override
+      public EventEntry next() {
+        return EventEntry.readFrom(reader);
+      }
+    };
   }
 
   @Override

@@ -244,7 +244,7 @@ final class EventStore {
       List<CatalogPage> pages,
       StoredBytes events) {
     List<EventSlot> kept;
-    Catalog stored;
+    Catalog.Cursor stored;
     synchronized (this) {
       if (!previous.equals(catalog)) {
         throw new IllegalStateException("another snapshot was saved after this one's capture");
@@ -262,7 +262,7 @@ final class EventStore {
         }
       }
       kept = new ArrayList<>(slots.values());
-      stored = catalog;
+      stored = catalog.new Cursor();
       snapshotNeeded = captureNumber <= repairCaptureCount;
     }
     for (EventSlot slot : kept) {
@@ -448,7 +448,8 @@ final class EventStore {
         }
       }
       try {
-        Event event = adoptEvent(source, parseEvent(source.openStream(), source.getEntry(), progress));
+        Event event =
+            adoptEvent(source, parseEvent(source.openStream(), source.getEntry(), progress));
         if (event != null) {
           return event;
         }
