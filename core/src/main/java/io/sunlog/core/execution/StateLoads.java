@@ -34,6 +34,14 @@ public final class StateLoads {
   /** The room for the units of {@code queries}, from before their load until their answer. */
   private record Reservation(ColdQueries queries, Runnable release) {}
 
+  /** A record, so that equal prefetches are equal requests. */
+  private record CommandProgress(StateLoads loads, DiskRequest.Queue queue) implements Runnable {
+    @Override
+    public void run() {
+      loads.recordCommandProgress(queue);
+    }
+  }
+
   /** Bounds the loads that precede a repair in their disk queue. The pager bounds their size. */
   private static final int MAX_QUERY_LOAD_COUNT = 8;
 
@@ -76,11 +84,11 @@ public final class StateLoads {
   private boolean entryLoadFailed;
   private boolean entryLoadRunning;
 
-  /** The thread that loads for commands sets it. */
-  private volatile boolean hasCommandProgress;
+  /** The queue of the latest {@link #entryLoad}. Progress in another one hides no stall of it. */
+  private volatile DiskRequest.@Nullable Queue entryLoadQueue;
 
-  /** One object, so that equal prefetches are equal requests. */
-  private final Runnable commandProgress = this::recordCommandProgress;
+  /** The thread of that queue sets it. */
+  private volatile boolean hasCommandProgress;
 
   /** {@code queryListener} queues queries whose units are loaded, and a callback to follow them. */
   StateLoads(
@@ -195,13 +203,16 @@ public final class StateLoads {
 
   private DiskRequest.LoadUnits createRequest(
       Pager target, List<String> units, boolean forCommand, boolean optional) {
-    return new DiskRequest.LoadUnits(
-        target, units, forCommand, optional, forCommand ? commandProgress : () -> {});
+    Runnable progress =
+        forCommand
+            ? new CommandProgress(this, DiskRequest.selectCommandLoadQueue(units))
+            : () -> {};
+    return new DiskRequest.LoadUnits(target, units, forCommand, optional, progress);
   }
 
   /** It runs for each order, and a read of the flag is far cheaper than a write. */
-  private void recordCommandProgress() {
-    if (!hasCommandProgress) {
+  private void recordCommandProgress(DiskRequest.Queue loadQueue) {
+    if (!hasCommandProgress && loadQueue == entryLoadQueue) {
       hasCommandProgress = true;
     }
   }
@@ -223,6 +234,7 @@ public final class StateLoads {
   /** Loads the {@code units} of {@code target}, for which the execution queue is suspended. */
   void loadForEntry(Pager target, List<String> units) {
     entryLoad = createRequest(target, units, true, /* optional= */ false);
+    entryLoadQueue = entryLoad.getQueue();
     entryLoadFailed = false;
     entryLoadRunning = true;
     restartStallTimer();

@@ -65,6 +65,31 @@ final class StateLoadsTest {
     assertThat(fixture.local().disk().isStalled()).isTrue();
   }
 
+  @Test
+  void progressOfOtherQueuesHidesNoStalledLoad() {
+    Pager pager = createColdPager();
+    loads.setPager(pager);
+    appendCommands();
+    fixture.applier().applyCommitted();
+    loads.loadForEntry(pager, List.of("1"));
+    DiskRequest.Queue hungQueue = fixture.diskRequests().getLast().getQueue();
+    assertThat(fixture.diskRequests().getFirst().getQueue()).isEqualTo(hungQueue);
+    assertThat(fixture.diskRequests())
+        .map(DiskRequest::getQueue)
+        .containsAll(DiskRequest.COMMAND_LOAD_QUEUES);
+
+    for (int step = 0; step < 21; step++) {
+      for (DiskRequest request : fixture.diskRequests()) {
+        if (request.getQueue() != hungQueue) {
+          ((DiskRequest.LoadUnits) request).progress().run();
+        }
+      }
+      runFlushAfter(Timeouts.DISK_STALL_TIMEOUT_NANOS / 20);
+    }
+
+    assertThat(fixture.local().disk().isStalled()).isTrue();
+  }
+
   private void runFlushAfter(long durationNanos) {
     clockNanos += durationNanos;
     fixture.context().advanceClocks(new ClockReading(clockNanos, clockNanos));

@@ -76,7 +76,7 @@ class PagedStateTest extends Scenario {
   @Test
   void leaderWhoseLoadHangsHandsOff() {
     startWithOldEvent();
-    getReplica(TOKYO_1).hangDiskQueue(DiskRequest.Queue.COMMAND_LOAD);
+    DiskRequest.COMMAND_LOAD_QUEUES.forEach(getReplica(TOKYO_1)::hangDiskQueue);
 
     awaitOk(submitWrite(TOKYO_2, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
     cluster.awaitEvent(ProtocolEvent.HANDOFF_COMPLETED);
@@ -89,7 +89,7 @@ class PagedStateTest extends Scenario {
   void quorumReadOfAColdEventSeesAnAcknowledgedWrite() {
     pinReadStrategy(ReadStrategy.QUORUM);
     startWithOldEvent();
-    getReplica(LONDON_1).hangDiskQueue(DiskRequest.Queue.COMMAND_LOAD);
+    DiskRequest.COMMAND_LOAD_QUEUES.forEach(getReplica(LONDON_1)::hangDiskQueue);
     awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder(OLD_EVENT_ID, "ann", 99)));
 
     Call read = cluster.submitRequest(LONDON_1, InventoryRequests.getSeat(OLD_EVENT_ID, 99));

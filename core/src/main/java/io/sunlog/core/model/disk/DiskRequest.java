@@ -32,7 +32,19 @@ public sealed interface DiskRequest {
     SNAPSHOT,
     HISTORY,
     COMMAND_LOAD,
+    COMMAND_LOAD_2,
+    COMMAND_LOAD_3,
+    COMMAND_LOAD_4,
     QUERY_LOAD
+  }
+
+  /** A replay needs more loads than one thread can read and parse. */
+  List<Queue> COMMAND_LOAD_QUEUES =
+      List.of(Queue.COMMAND_LOAD, Queue.COMMAND_LOAD_2, Queue.COMMAND_LOAD_3, Queue.COMMAND_LOAD_4);
+
+  /** Equal {@code units} have one queue, so that a load never repeats a prefetch in progress. */
+  static Queue selectCommandLoadQueue(List<String> units) {
+    return COMMAND_LOAD_QUEUES.get(Math.floorMod(units.hashCode(), COMMAND_LOAD_QUEUES.size()));
   }
 
   /** Work on the gaps of change feeds. Each answers one {@link DiskEvent.HistoryEvent}. */
@@ -43,7 +55,8 @@ public sealed interface DiskRequest {
       case Write _, CompactLog _, SaveDiscardedEntries _ -> Queue.LOG;
       case AppendFeed _, SkipFeed _ -> Queue.FEED;
       case HistoryRequest _ -> Queue.HISTORY;
-      case LoadUnits load -> load.forCommand() ? Queue.COMMAND_LOAD : Queue.QUERY_LOAD;
+      case LoadUnits load ->
+          load.forCommand() ? selectCommandLoadQueue(load.units()) : Queue.QUERY_LOAD;
       case RepairUnit _ -> Queue.QUERY_LOAD;
       case ReadEntries _ -> Queue.READ;
       case ReadChunk read ->
