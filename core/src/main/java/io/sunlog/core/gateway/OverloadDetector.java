@@ -69,6 +69,8 @@ final class OverloadDetector {
   private final WorkLimit limit;
   private final ReplicaContext.Stopwatch sinceLeaderReachable;
   private final ReplicaContext.Stopwatch sinceUsefulSample;
+  private final ReplicaContext.Stopwatch sinceTermChange;
+  private long observedTerm;
   private long targetLatencyNanos;
 
   /** By how much abandoned requests have lowered {@link #targetLatencyNanos}. */
@@ -93,6 +95,8 @@ final class OverloadDetector {
     limit = new WorkLimit(context, MIN_WORK);
     sinceLeaderReachable = context.startStopwatch();
     sinceUsefulSample = context.startStopwatch();
+    sinceTermChange = context.createStopwatch();
+    observedTerm = local.terms().getTerm();
   }
 
   boolean isOverloaded() {
@@ -117,7 +121,10 @@ final class OverloadDetector {
     completedWork += computeTurnover();
     Sample sample = new Sample(context.getNowNanos(), completedWork, gate.getPendingWork());
     updateTargetLatency(oldestAgeNanos);
-    if (!leaderReachable || isOverloaded() || oldestAgeNanos <= targetLatencyNanos) {
+    if (isFailingOver()
+        || !leaderReachable
+        || isOverloaded()
+        || oldestAgeNanos <= targetLatencyNanos) {
       firstLate = null;
     } else if (maxLatencyNanos > targetLatencyNanos) {
       detectGrowingQueue(sample, oldestAgeNanos);
@@ -146,6 +153,18 @@ final class OverloadDetector {
     gate.setMaxWork(
         isOutage() ? OUTAGE_WORK : limit.getLimit(Long.MAX_VALUE),
         sinceLeaderReachable.hasElapsed(MAX_FAILOVER_NANOS));
+  }
+
+  /**
+   * A new leader's first answers are those to the previous term's entries, and the next follow up
+   * to two round trips later. Their rate is not the capacity.
+   */
+  private boolean isFailingOver() {
+    if (observedTerm != local.terms().getTerm()) {
+      observedTerm = local.terms().getTerm();
+      sinceTermChange.restart();
+    }
+    return !sinceTermChange.hasElapsed(MAX_FAILOVER_NANOS);
   }
 
   private boolean isOutage() {

@@ -25,6 +25,21 @@ class OverloadDetectorTest {
     assertThat(detector.isOverloaded()).isTrue();
   }
 
+  @Test
+  void fewAnswersInTheSecondAfterAnElectionAreNoOverload() {
+    for (int ageMillis = 100; ageMillis <= 1700; ageMillis += 100) {
+      if (ageMillis == 500) {
+        fixture.replica.mutable().terms().observeTerm(2);
+      }
+      sampleInterval(ageMillis);
+      assertThat(detector.isOverloaded()).as("overloaded after %d ms", ageMillis).isFalse();
+    }
+
+    sampleInterval(1800);
+
+    assertThat(detector.isOverloaded()).isTrue();
+  }
+
   private void sampleInterval(int oldestAgeMillis) {
     for (int count = 0; count < 500; count++) {
       fixture.addRequest(new Request.Read(new byte[1]));
