@@ -30,6 +30,8 @@ final class SimulatedReplica {
   long executionMillis;
 
   boolean hasLeader = true;
+  boolean lagging;
+  long term;
 
   /** Attempts beyond this many pending ones are refused as overloaded, without execution. */
   int creditLimit = Integer.MAX_VALUE;
@@ -178,10 +180,10 @@ final class SimulatedReplica {
   }
 
   private Response createStatus() {
-    var status = ReplicaStatus.newBuilder().setRole(role).setReady(hasLeader);
-    status.setClusterId(clusterId).setRestored(restored);
+    var status = ReplicaStatus.newBuilder().setRole(role).setReady(hasLeader && !lagging);
+    status.setClusterId(clusterId).setRestored(restored).setTerm(term);
     return FakeReplica.OK.toBuilder()
-        .setStatus(status.setNotReadyReason(hasLeader ? "" : "no_leader"))
+        .setStatus(status.setNotReadyReason(hasLeader ? (lagging ? "lagging" : "") : "no_leader"))
         .build();
   }
 }
