@@ -157,6 +157,10 @@ final class TransferPacer {
     urgentWindowRequests = 1;
     beforeDecrease = null;
     decreaseRate(bytesPerSecond);
+    if (detector.getBaseNanos() == 0) {
+      // No rate has been tested. The answer may be an offer, which waits for this replica's replay.
+      congestedBytesPerSecond = 0;
+    }
   }
 
   private void adjustRate(Permit request, int sizeBytes, boolean timed) {

@@ -19,15 +19,15 @@ import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Runs a transfer for 20 s of simulated time over one FIFO link. */
+/** Runs a transfer in simulated time over one FIFO link. */
 final class TransferPacerTest implements Effects {
-  private static final int DURATION_SECONDS = 20;
-
   private record Response(TransferPacer.Permit permit, long arrivalNanos) {}
 
   private record Result(double megabytesPerSecond, double maxQueueMillis) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private int durationSeconds = 20;
+  private boolean timesOutFirst;
 
   @Test
   void usesMostOfACappedLinkWithAShortQueue() {
@@ -56,6 +56,14 @@ final class TransferPacerTest implements Effects {
     assertThat(result.megabytesPerSecond()).isGreaterThan(2);
   }
 
+  @Test
+  void startsFastAfterATimeoutOfItsFirstRequest() {
+    durationSeconds = 2;
+    timesOutFirst = true;
+
+    assertThat(runTransfer(1250, _ -> 20 * MILLISECOND).megabytesPerSecond()).isGreaterThan(20);
+  }
+
   private Result runTransfer(double linkMegabytesPerSecond, LongUnaryOperator getRoundTripNanos) {
     Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
     ReplicaContext context =
@@ -65,11 +73,14 @@ final class TransferPacerTest implements Effects {
             this,
             new ClockReading(0, 0));
     TransferPacer pacer = new TransferPacer(context, /* urgent= */ false);
+    if (timesOutFirst) {
+      pacer.recordTimeout();
+    }
     ArrayDeque<Response> responses = new ArrayDeque<>();
     long requestedBytes = 0;
     long busyUntilNanos = 0;
     long maxQueueNanos = 0;
-    for (long nowNanos = 0; nowNanos < DURATION_SECONDS * 1000 * MILLISECOND; nowNanos += 100_000) {
+    for (long nowNanos = 0; nowNanos < durationSeconds * 1000L * MILLISECOND; nowNanos += 100_000) {
       context.advanceClocks(new ClockReading(nowNanos, nowNanos));
       while (!responses.isEmpty() && responses.getFirst().arrivalNanos() <= nowNanos) {
         Response response = responses.removeFirst();
@@ -83,7 +94,7 @@ final class TransferPacerTest implements Effects {
         responses.addLast(new Response(pacer.recordRequest(sizeBytes), arrivalNanos));
       }
     }
-    return new Result(requestedBytes / 1e6 / DURATION_SECONDS, maxQueueNanos / 1e6);
+    return new Result(requestedBytes / 1e6 / durationSeconds, maxQueueNanos / 1e6);
   }
 
   @Override
