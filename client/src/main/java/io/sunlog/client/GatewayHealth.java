@@ -22,6 +22,11 @@ final class GatewayHealth {
   private static final long STABLE_READINESS_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long SLOW_START_NANOS = MILLISECONDS.toNanos(5_000);
 
+  /** The time in which calls return from another region. */
+  private static final long RETURN_NANOS = MILLISECONDS.toNanos(2_000);
+
+  private static final int RETURN_DOUBLING_COUNT = 8;
+
   /** A replica with pending requests is probed after this long without a response. */
   private static final long SILENCE_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(15);
 
@@ -124,6 +129,15 @@ final class GatewayHealth {
     double progress =
         hasBeenReady ? (double) (statusRequestNanos - firstReadyNanos) / SLOW_START_NANOS : 0;
     return Math.min(1, progress * progress);
+  }
+
+  /**
+   * Returns the share of its calls that the replica takes back from a more distant one. It stays
+   * small while the replica compiles its code, and then rises faster than the leader follows.
+   */
+  double getReturnShare() {
+    double progress = (double) (statusRequestNanos - firstReadyNanos) / RETURN_NANOS;
+    return progress >= 1 ? 1 : Math.pow(2, RETURN_DOUBLING_COUNT * (progress - 1));
   }
 
   boolean isWarm() {

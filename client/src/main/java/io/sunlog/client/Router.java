@@ -36,6 +36,9 @@ final class Router {
 
   private List<Gateway> nearestAtFullWeight = List.of();
 
+  /** While all of {@link #nearest} have just returned, the gateways that had their calls. */
+  private List<Gateway> substitutes = List.of();
+
   private volatile List<ReplicaView> views = List.of();
   private volatile boolean measured;
   private volatile @Nullable Response refusal;
@@ -87,6 +90,24 @@ final class Router {
     nearest.forEach(this::updateWeight);
     nearestAtFullWeight = nearest.stream().filter(gateway -> gateway.weight >= 1).toList();
     leaderAffinity.updateLeader(nearestAtFullWeight);
+    substitutes = findSubstitutes();
+  }
+
+  private List<Gateway> findSubstitutes() {
+    if (nearest.stream()
+        .anyMatch(
+            gateway ->
+                gateway.health.getReturnShare() >= 1 || gateway.health.wasRecentlyOverloaded())) {
+      return List.of();
+    }
+    List<Gateway> established =
+        candidates.stream()
+            .filter(gateway -> gateway.health.isReady() && gateway.health.getSlowStartWeight() >= 1)
+            .toList();
+    return gateways.stream()
+        .filter(established::contains)
+        .filter(gateway -> !isClearlyNearer(established.get(0), gateway))
+        .toList();
   }
 
   private void selectNearest(List<Gateway> ranked) {
@@ -220,6 +241,11 @@ final class Router {
       return null;
     }
     Gateway selected = nearest.get(Math.floorMod(routingKey, nearest.size()));
+    if (call.lastGateway == null
+        && !substitutes.isEmpty()
+        && hashToFraction(routingKey) >= selected.health.getReturnShare()) {
+      return substitutes.get(Math.floorMod(routingKey, substitutes.size()));
+    }
     if (call.lastGateway == null
         && !nearestAtFullWeight.isEmpty()
         && hashToFraction(routingKey) >= selected.weight) {

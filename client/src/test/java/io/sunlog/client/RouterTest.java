@@ -63,10 +63,24 @@ class RouterTest {
   }
 
   @Test
-  void sendsEverythingToRestartedGatewayThatHasNoNeighbor() {
+  void returnsToRestartedRegionWithinTwoSeconds() {
     first.health.recordFailure();
     second.health.recordFailure();
     recordProbes(70_000, READY, first);
+    assertThat(measurePercentage(far)).isGreaterThanOrEqualTo(99);
+
+    recordProbes(71_500, READY, first);
+    assertThat(measurePercentage(first)).isBetween(20L, 30L);
+
+    recordProbes(72_000, READY, first);
+    assertThat(measurePercentage(first)).isEqualTo(100);
+  }
+
+  @Test
+  void sendsEverythingToRestartedGatewayIfAllHaveRestarted() {
+    List.of(first, second, far).forEach(gateway -> gateway.health.recordFailure());
+    recordProbes(67_000, READY, far);
+    recordProbes(70_000, READY, far, first);
 
     assertThat(measurePercentage(first)).isEqualTo(100);
   }
