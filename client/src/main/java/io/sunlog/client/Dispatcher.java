@@ -9,12 +9,10 @@ import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -78,7 +76,7 @@ final class Dispatcher {
   private final PlaceholderTable placeholders = new PlaceholderTable();
   private final CallList calls = new CallList();
   private final RetryBudget retryBudget = new RetryBudget();
-  private final Set<Call> unroutedCalls = new LinkedHashSet<>();
+  private final OutageQueue outageQueue;
   private final Queue<Retry> retries =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos() - right.dueNanos()));
   private final Queue<Link> unflushedLinks = new ArrayDeque<>();
@@ -103,6 +101,7 @@ final class Dispatcher {
     lastTickNanos = recentTimeNanos;
     lastAttemptScanNanos = recentTimeNanos;
     timeoutNanos = options.getTimeout().toNanos();
+    outageQueue = new OutageQueue(timeoutNanos);
     maxInFlightRequests = options.getMaxInFlightRequests();
     gateways =
         options.getEndpoints().stream()
@@ -236,29 +235,45 @@ final class Dispatcher {
     }
   }
 
-  /** Starts the next attempt of {@code call}, or holds it until a gateway is reachable. */
+  /** Starts the next attempt of {@code call}, or holds it during and after an outage. */
   void sendCall(Call call) {
+    boolean waits =
+        outageQueue.holdsLaterCalls(recentTimeNanos)
+            && call.pinnedGateway == null
+            && call.needsCredit();
+    if (waits || !trySendCall(call, /* queued= */ false)) {
+      outageQueue.addCall(call);
+    }
+  }
+
+  /** Returns false if no gateway is reachable, or if none has room for a {@code queued} call. */
+  private boolean trySendCall(Call call, boolean queued) {
     if (call.isAbandoned()) {
       completeCall(call, ABANDONED);
-      return;
+      return true;
     }
     int routingKey = call.sequencer == null ? nextRoutingKey++ : call.sequencer.routingKey;
     Gateway gateway =
         call.pinnedGateway == null ? router.selectGateway(call, routingKey) : call.pinnedGateway;
     if (gateway == null) {
-      unroutedCalls.add(call);
-      return;
+      outageQueue.recordOutage(recentTimeNanos);
+      return false;
     }
     boolean refused =
-        call.pinnedGateway == null && call.needsCredit() && !admitAttempt(gateway, routingKey);
+        call.pinnedGateway == null
+            && call.needsCredit()
+            && !admitAttempt(gateway, routingKey, queued);
     if (refused) {
       for (Gateway neighbor : router.getNearest()) {
-        if (!neighbor.equals(gateway) && admitAttempt(neighbor, routingKey)) {
+        if (!neighbor.equals(gateway) && admitAttempt(neighbor, routingKey, queued)) {
           gateway = neighbor;
           refused = false;
           break;
         }
       }
+    }
+    if (refused && queued) {
+      return false;
     }
     if (call.attemptCount++ == 0) {
       retryBudget.recordCall();
@@ -271,10 +286,12 @@ final class Dispatcher {
     } else {
       selectLink(gateway, routingKey).sendAttempt(call);
     }
+    return true;
   }
 
-  private boolean admitAttempt(Gateway gateway, int routingKey) {
-    return gateway.admitAttempt()
+  private boolean admitAttempt(Gateway gateway, int routingKey, boolean queued) {
+    return (!queued || gateway.recoveryWindow.admitsAttempt(gateway.attemptCount))
+        && gateway.admitAttempt()
         && selectLink(gateway, routingKey).getSendDelayNanos(recentTimeNanos)
             <= MAX_SEND_DELAY_NANOS;
   }
@@ -322,8 +339,6 @@ final class Dispatcher {
     calls.removeCall(call);
     if (call.link != null) {
       call.link.removeAttempt(call);
-    } else {
-      unroutedCalls.remove(call);
     }
     Response finalResponse = RetryPolicy.getFinalResponse(call, response);
     if (call.sequencer != null) {
@@ -373,13 +388,13 @@ final class Dispatcher {
     router.updateRanking();
     Response refusal = router.getRefusal();
     if (refusal != null) {
-      List.copyOf(unroutedCalls).forEach(call -> completeCall(call, refusal));
+      outageQueue.removeCalls().forEach(call -> completeCall(call, refusal));
     }
-    if (!unroutedCalls.isEmpty() && !router.getViews().isEmpty()) {
-      List<Call> routableCalls = List.copyOf(unroutedCalls);
-      unroutedCalls.clear();
-      routableCalls.forEach(this::sendCall);
-    }
+    releaseQueuedCalls();
+  }
+
+  private void releaseQueuedCalls() {
+    outageQueue.releaseCalls(call -> trySendCall(call, /* queued= */ true));
   }
 
   private void runTick() {
@@ -410,6 +425,7 @@ final class Dispatcher {
           sendCall(call);
         }
       }
+      releaseQueuedCalls();
     } catch (RuntimeException e) {
       // An exception would cancel the periodic task, and with it every timeout.
       LOGGER.error("The client's periodic task failed", e);

@@ -45,6 +45,7 @@ final class Gateway {
   private final RefusalWindow refusalWindow = new RefusalWindow();
   private final BacklogWindow backlogWindow = new BacklogWindow();
   final TimeoutWindow timeoutWindow = new TimeoutWindow();
+  final RecoveryWindow recoveryWindow = new RecoveryWindow();
 
   /** Null if the client returns no clock tokens. */
   final @Nullable ClockTokens clockTokens;
@@ -142,6 +143,7 @@ final class Gateway {
     if (response.getOutcomeValue() != Outcome.OUTCOME_UNKNOWN_VALUE) {
       refusalWindow.recordAnswer();
       timeoutWindow.recordAnswer();
+      recoveryWindow.recordAnswer(waitStartNanos - call.attemptStartNanos, attemptCount);
     } else if (RetryPolicy.isOverloaded(response)
         && call.needsCredit()
         && !health.hasLostLeader()) {
@@ -364,6 +366,7 @@ final class Gateway {
 
   private void recordUnreachable(String cause, @Nullable Response newRefusal) {
     refusal = newRefusal;
+    recoveryWindow.resetSize();
     LOGGER.debug("Replica {} is unreachable: {}", endpoint, cause);
     lastFailure = cause;
     dispatcher.updateRoutes();
