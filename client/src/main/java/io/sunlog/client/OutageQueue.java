@@ -35,8 +35,13 @@ final class OutageQueue {
     return !calls.isEmpty() && nowNanos - lastOutageNanos < timeoutNanos;
   }
 
+  /** A retry goes first, as it is older than the calls that have made no attempt. */
   void addCall(Call call) {
-    calls.addLast(call);
+    if (call.attemptCount > 0) {
+      calls.addFirst(call);
+    } else {
+      calls.addLast(call);
+    }
   }
 
   /** Offers the calls to {@code sender}, oldest first, until it refuses one. */

@@ -6,6 +6,7 @@ import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Request;
 import io.sunlog.client.SimulatedClient.Completion;
+import io.sunlog.client.transport.Responses;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,19 @@ class OutageQueueTest {
     client.runLoad(2_000, REQUESTS_PER_MILLISECOND);
 
     assertThat(client.countAttempts()).isBetween(2048, 3072);
+  }
+
+  @Test
+  void retryDoesNotWaitForTheWholeQueueAgain() {
+    resumeReplicas(/* requestsPerMillisecond= */ 15);
+    client.runLoad(1_000, REQUESTS_PER_MILLISECOND);
+    replicas.forEach(replica -> replica.answer = Responses.createUnknown("timeout", ""));
+    client.runLoad(10, REQUESTS_PER_MILLISECOND);
+    replicas.forEach(replica -> replica.answer = FakeReplica.OK);
+    client.runLoad(14_000, REQUESTS_PER_MILLISECOND);
+
+    assertThat(client.countAttempts()).isGreaterThan(client.submittedCount);
+    assertThat(client.getMaxLatencyMillis()).isLessThan(7_000);
   }
 
   @Test
