@@ -2,7 +2,6 @@ package io.sunlog.inventory;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class Probation {
   private long loadedBytes;
 
   /** Threads read it without the lock. */
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private volatile long queuedBytes;
 
   Probation(HeapAccount account) {
     this.account = account;
@@ -42,7 +41,7 @@ final class Probation {
     if (eventBytes <= limitBytes / LIMIT_DIVISOR
         && (eviction == null || loadedBytes - eviction > limitBytes)) {
       bytesBySlot.put(slot, eventBytes);
-      queuedBytes.addAndGet(eventBytes);
+      addQueuedBytes(eventBytes);
     }
     loadedBytes += eventBytes;
   }
@@ -51,12 +50,12 @@ final class Probation {
   void removeSlot(EventSlot slot) {
     Long eventBytes = bytesBySlot.remove(slot);
     if (eventBytes != null) {
-      queuedBytes.addAndGet(-eventBytes);
+      addQueuedBytes(-eventBytes);
     }
   }
 
   boolean isOverLimit() {
-    return queuedBytes.get() > account.getLimit() / LIMIT_DIVISOR;
+    return queuedBytes > account.getLimit() / LIMIT_DIVISOR;
   }
 
   /**
@@ -78,5 +77,9 @@ final class Probation {
       }
     }
     return null;
+  }
+
+  private synchronized void addQueuedBytes(long addedBytes) {
+    queuedBytes += addedBytes;
   }
 }
