@@ -33,6 +33,12 @@ public final class Snapshotter {
   /** Bounds the replay of commands that are too slow for the interval in bytes to do so. */
   private static final long MAX_REPLAY_NANOS = 2000 * Timeouts.MILLISECOND;
 
+  /**
+   * Bounds the loads that a replay repeats, as a write of 100 bytes can need megabytes. This much
+   * of the inventory takes about 1 s from a cold disk. See journal/loads-of-old-events.md.
+   */
+  private static final long MIN_REPLAY_LOAD_BYTES = 512L << 20;
+
   /** Damage that cannot be repaired must not keep the disk busy with snapshots. */
   private static final long MIN_PAGER_INTERVAL_NANOS = 200 * Timeouts.MILLISECOND;
 
@@ -59,6 +65,7 @@ public final class Snapshotter {
   private long capturedExecutionNanos;
   private boolean saving;
   private long nextSnapshotBytes;
+  private long nextSnapshotLoadBytes;
   private long requestedIndex;
 
   /** The snapshot from which a paged state reads. A later one from a peer need not replace it. */
@@ -244,6 +251,8 @@ public final class Snapshotter {
             : limits.snapshotIntervalBytes();
     return isSnapshotRequested()
         || ((applier.getAppliedBytes() >= nextSnapshotBytes + extraBytes
+                || (applier.getLoads().getCommandLoadBytes() >= nextSnapshotLoadBytes
+                    && extraBytes == 0)
                 || isNeededByPager()
                 || applier.getExecutionNanos() - capturedExecutionNanos >= MAX_REPLAY_NANOS)
             && local.log().hasClientEntriesThrough(applier.getAppliedIndex()));
@@ -255,9 +264,10 @@ public final class Snapshotter {
    */
   private void scheduleNextSnapshot() {
     long intervalBytes = context.getLimits().snapshotIntervalBytes();
-    nextSnapshotBytes =
-        applier.getAppliedBytes()
-            + intervalBytes
-            + context.getRandom().nextLong(intervalBytes / 2 + 1);
+    long randomBytes = context.getRandom().nextLong(intervalBytes / 2 + 1);
+    nextSnapshotBytes = applier.getAppliedBytes() + intervalBytes + randomBytes;
+    nextSnapshotLoadBytes =
+        applier.getLoads().getCommandLoadBytes()
+            + (long) (MIN_REPLAY_LOAD_BYTES * (1 + (double) randomBytes / intervalBytes));
   }
 }

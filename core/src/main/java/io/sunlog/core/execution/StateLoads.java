@@ -72,6 +72,7 @@ public final class StateLoads {
   private final List<ColdQueries> failedQueries = new ArrayList<>();
   private @Nullable Pager pager;
   private long prefetchedIndex;
+  private long commandLoadBytes;
   private int reservationCount;
   private boolean evictionQueued;
 
@@ -80,6 +81,9 @@ public final class StateLoads {
 
   /** The load for which the execution queue is suspended. */
   private DiskRequest.@Nullable LoadUnits entryLoad;
+
+  /** The prefetch that stood in for the latest {@link #entryLoad}, or null. */
+  private DiskRequest.@Nullable LoadUnits awaitedPrefetch;
 
   private boolean entryLoadFailed;
   private boolean entryLoadRunning;
@@ -117,6 +121,11 @@ public final class StateLoads {
     }
     pager = newPager;
     retryFailedLoads();
+  }
+
+  /** Returns an upper estimate of the heap of all units that have been loaded for commands. */
+  long getCommandLoadBytes() {
+    return commandLoadBytes;
   }
 
   /** Returns the units for which an entry waits, if their load has failed. */
@@ -238,7 +247,13 @@ public final class StateLoads {
     entryLoadFailed = false;
     entryLoadRunning = true;
     restartStallTimer();
-    context.submitDiskRequest(entryLoad);
+    // A new request would wait behind all later prefetches. A skipped one is not awaited twice.
+    var prefetch = createRequest(target, units, true, /* optional= */ true);
+    awaitedPrefetch =
+        prefetches.contains(prefetch) && !prefetch.equals(awaitedPrefetch) ? prefetch : null;
+    if (awaitedPrefetch == null) {
+      context.submitDiskRequest(entryLoad);
+    }
   }
 
   /** Returns whether further entries may follow the {@code queuedBytes} of unapplied ones. */
@@ -279,6 +294,9 @@ public final class StateLoads {
       context.reportEvent(ProtocolEvent.STATE_DAMAGE_FOUND, String.valueOf(event.failure()));
     }
     prefetches.remove(request);
+    if (request.forCommand() && event.failure() == null) {
+      request.units().forEach(unit -> commandLoadBytes += request.pager().getUnitBytes(unit));
+    }
     Reservation reservation = loadingQueries.remove(request);
     if (reservation != null && failed) {
       failedQueries.add(reservation.queries());
@@ -292,6 +310,8 @@ public final class StateLoads {
         if (!failed) {
           cancelEntryLoad();
         }
+      } else if (request.equals(awaitedPrefetch)) {
+        cancelEntryLoad();
       }
       queueEviction();
     }

@@ -7,6 +7,7 @@ import io.sunlog.core.model.clock.ClockReading;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.BatchOrigin;
+import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.CommandBatchBuilder;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.support.Timeouts;
@@ -14,6 +15,7 @@ import io.sunlog.statemachine.Pager;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,8 +74,7 @@ final class StateLoadsTest {
     appendCommands();
     fixture.applier().applyCommitted();
     loads.loadForEntry(pager, List.of("1"));
-    DiskRequest.Queue hungQueue = fixture.diskRequests().getLast().getQueue();
-    assertThat(fixture.diskRequests().getFirst().getQueue()).isEqualTo(hungQueue);
+    DiskRequest.Queue hungQueue = fixture.diskRequests().getFirst().getQueue();
     assertThat(fixture.diskRequests())
         .map(DiskRequest::getQueue)
         .containsAll(DiskRequest.COMMAND_LOAD_QUEUES);
@@ -88,6 +89,75 @@ final class StateLoadsTest {
     }
 
     assertThat(fixture.local().disk().isStalled()).isTrue();
+  }
+
+  @Test
+  void entryResumesAfterItsOwnPrefetchAndLoadsIfThatWasSkipped() {
+    Pager pager = createColdPager();
+    loads.setPager(pager);
+    appendCommands();
+    fixture.applier().applyCommitted();
+    var prefetch = (DiskRequest.LoadUnits) fixture.diskRequests().getFirst();
+    fixture.diskRequests().clear();
+
+    loads.loadForEntry(pager, List.of("1"));
+    assertThat(fixture.diskRequests()).isEmpty();
+    loads.completeLoad(new DiskEvent.UnitsLoaded(prefetch, null));
+    assertThat(loads.isEntryWaiting()).isFalse();
+
+    loads.prefetchCommands(Objects.requireNonNull(fixture.log().getEntry(1).getBatch()));
+    assertThat(fixture.diskRequests()).containsExactly(prefetch);
+    loads.loadForEntry(pager, List.of("1"));
+    loads.completeLoad(new DiskEvent.UnitsLoaded(prefetch, null));
+
+    assertThat(((DiskRequest.LoadUnits) fixture.diskRequests().getLast()).optional()).isFalse();
+    assertThat(loads.isEntryWaiting()).isTrue();
+  }
+
+  @Test
+  void loadsThatAReplayWouldRepeatMakeASnapshotDue() {
+    Snapshotter snapshotter =
+        new Snapshotter(
+            fixture.context(),
+            fixture.local(),
+            fixture.mutable().createExecutionWriter(fixture.context()),
+            fixture.applier(),
+            null);
+    applyClientCommand();
+
+    completeLoads(8, /* forCommand= */ false);
+    completeLoads(5, /* forCommand= */ true);
+    assertThat(savesSnapshot(snapshotter)).isFalse();
+    completeLoads(3, /* forCommand= */ true);
+
+    assertThat(savesSnapshot(snapshotter)).isTrue();
+  }
+
+  private void applyClientCommand() {
+    CommandBatchBuilder builder = new CommandBatchBuilder();
+    builder.addCommand(new Payload.ClientCommand(new ClientId(1, 1), 1, 1, new byte[1]), 1);
+    fixture.log().appendBatch(1, builder.build(BatchOrigin.NONE), null);
+    fixture.log().commitThrough(1);
+    fixture.applier().applyCommitted();
+    fixture.applier().pollBackgroundWork();
+    fixture.mutable().disk().completeFeedWrites(1);
+  }
+
+  /** Each load has 100 MiB. */
+  private void completeLoads(int loadCount, boolean forCommand) {
+    var load =
+        new DiskRequest.LoadUnits(createColdPager(), List.of("1"), forCommand, true, () -> {});
+    for (int count = 0; count < loadCount; count++) {
+      loads.completeLoad(new DiskEvent.UnitsLoaded(load, null));
+    }
+  }
+
+  private boolean savesSnapshot(Snapshotter snapshotter) {
+    snapshotter.saveSnapshotIfDue();
+    fixture.applier().executeQueuedWork();
+    fixture.applier().pollBackgroundWork();
+    snapshotter.saveSnapshotIfDue();
+    return fixture.diskRequests().stream().anyMatch(DiskRequest.SaveSnapshot.class::isInstance);
   }
 
   private void runFlushAfter(long durationNanos) {
@@ -117,6 +187,8 @@ final class StateLoadsTest {
                 switch (method.getName()) {
                   case "isFullyResident", "isScopeResident" -> false;
                   case "findCommandLoads" -> List.of(new String((byte[]) arguments[0], UTF_8));
+                  case "getUnitBytes" -> 100L << 20;
+                  case "evictUnits" -> null;
                   case "hashCode" -> 0;
                   case "equals" -> true;
                   default -> throw new UnsupportedOperationException(method.getName());
