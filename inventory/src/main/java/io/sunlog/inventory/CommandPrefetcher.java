@@ -16,19 +16,22 @@ import org.jspecify.annotations.Nullable;
 final class CommandPrefetcher {
   private static final int NO_SEAT = -1;
 
+  /** Further commands of one call are applied without prefetching. */
+  private static final int MAX_COMMAND_COUNT = 64;
+
   private final EventTable residentEvents;
   private final ExpirySchedule schedule;
 
   // The first elements describe the prefetched commands. An event is null once it is not resident.
-  private byte[][] commands = {};
-  private EventCommand[] writes = {};
+  private final byte[][] commands = new byte[MAX_COMMAND_COUNT][];
+  private final EventCommand[] writes = new EventCommand[MAX_COMMAND_COUNT];
   private @Nullable Event[] events = {};
   private int count;
 
+  private final int[] seats = new int[MAX_COMMAND_COUNT];
+  private final long[] holdIds = new long[MAX_COMMAND_COUNT];
+  private final CacheLoads loads = new CacheLoads(MAX_COMMAND_COUNT);
   private int nextOffset;
-
-  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
-  private long prefetchedSum;
 
   CommandPrefetcher(EventTable residentEvents, ExpirySchedule schedule) {
     this.residentEvents = residentEvents;
@@ -52,36 +55,39 @@ final class CommandPrefetcher {
     return writes[nextOffset - 1];
   }
 
-  void prefetchCommands(byte[][] announced, long[] scopes) {
+  /** {@code firstIndex} is the probable log index of the first of {@code announced}. */
+  void prefetchCommands(byte[][] announced, long[] scopes, long firstIndex) {
     @Nullable String[] eventIds = new String[announced.length];
     events = residentEvents.findEventsByScope(scopes, eventIds);
-    long sum = prefetchEvents(eventIds);
+    prefetchEvents(eventIds);
     decodeCommands(announced, eventIds);
-    prefetchedSum = sum + prefetchTables() + prefetchSeats();
+    prefetchPages();
+    prefetchSeats(firstIndex);
   }
 
-  private long prefetchEvents(@Nullable String[] eventIds) {
+  private void prefetchEvents(@Nullable String[] eventIds) {
     long sum = 0;
+    for (Event event : events) {
+      sum += event == null ? 0 : event.prefetchFields();
+    }
     for (String eventId : eventIds) {
       sum += eventId == null ? 0 : eventId.charAt(eventId.length() - 1);
     }
     for (Event event : events) {
-      sum += event == null ? 0 : event.prefetchFields();
+      sum += event == null ? 0 : event.prefetchParts();
     }
     for (Event event : events) {
-      sum += event == null ? 0 : event.getModelledBytes();
+      sum += event == null ? 0 : event.prefetchTables();
     }
-    return sum;
+    CacheLoads.consumeSum(sum);
   }
 
   /** Keeps the commands that are well-formed, and whose events have been found. */
   private void decodeCommands(byte[][] announced, @Nullable String[] eventIds) {
-    commands = new byte[announced.length][];
-    writes = new EventCommand[announced.length];
     count = 0;
     nextOffset = 0;
     ByteReader reader = new ByteReader();
-    for (int i = 0; i < announced.length; i++) {
+    for (int i = 0; i < announced.length && count < MAX_COMMAND_COUNT; i++) {
       String eventId = eventIds[i];
       if (eventId == null || !CommandCodec.isSmallSaleCommand(announced[i])) {
         continue;
@@ -100,46 +106,66 @@ final class CommandPrefetcher {
     }
   }
 
-  private long prefetchTables() {
-    @Nullable RecordPage[] pages = new RecordPage[2 * count];
+  /** Loads the last page of each event's holds, and of its orders if it gets one. */
+  private void prefetchPages() {
+    RecordPage[] pages = new RecordPage[2 * count];
     int pageCount = 0;
-    long sum = 0;
     for (int i = 0; i < count; i++) {
-      pages[pageCount++] = getEvent(i).getTable(ReservationKind.HOLD).findLastPage();
-      if (writes[i] instanceof Command.PurchaseHold purchase) {
-        pages[pageCount++] = getEvent(i).getTable(ReservationKind.ORDER).findLastPage();
-        sum += schedule.prefetchHold(purchase.holdId());
+      pageCount = addLastPage(getEvent(i).getTable(ReservationKind.HOLD), pages, pageCount);
+      if (writes[i] instanceof Command.PurchaseHold || writes[i] instanceof Command.CreateOrder) {
+        pageCount = addLastPage(getEvent(i).getTable(ReservationKind.ORDER), pages, pageCount);
       }
     }
+    long sum = 0;
     for (int i = 0; i < pageCount; i++) {
-      RecordPage page = pages[i];
-      sum += page == null ? 0 : page.prefetchFields();
+      sum += pages[i].prefetchFields();
     }
     for (int i = 0; i < pageCount; i++) {
-      RecordPage page = pages[i];
-      sum += page == null ? 0 : page.prefetchRecords();
+      sum += pages[i].prefetchRecords();
     }
-    return sum;
+    CacheLoads.consumeSum(sum);
   }
 
-  private long prefetchSeats() {
-    int[] seats = new int[count];
+  /** Returns the new {@code count} of {@code pages}. */
+  private static int addLastPage(ReservationTable table, RecordPage[] pages, int count) {
+    RecordPage page = table.findLastPage();
+    if (page == null) {
+      return count;
+    }
+    pages[count] = page;
+    return count + 1;
+  }
+
+  private void prefetchSeats(long firstIndex) {
     ByteReader reader = new ByteReader();
     for (int i = 0; i < count; i++) {
       seats[i] = findFirstSeat(getEvent(i), writes[i], reader);
+      if (seats[i] != NO_SEAT) {
+        getEvent(i).getSeats().addSeatLoads(seats[i], loads);
+        holdIds[i] = getHoldId(writes[i], firstIndex + i);
+      }
     }
-    long sum = 0;
+    loads.loadElements();
+    schedule.prefetchHolds(holdIds, count);
     for (int i = 0; i < count; i++) {
-      sum += seats[i] == NO_SEAT ? 0 : getEvent(i).getSeats().prefetchSeat(seats[i]);
+      if (seats[i] != NO_SEAT) {
+        getEvent(i).getSeats().addOwnerLoad(seats[i], loads);
+      }
     }
-    for (int i = 0; i < count; i++) {
-      sum += seats[i] == NO_SEAT ? 0 : getEvent(i).getSeats().prefetchOwner(seats[i]);
-    }
-    return sum;
+    loads.loadElements();
   }
 
   private Event getEvent(int offset) {
     return requireNonNull(events[offset]);
+  }
+
+  /** Returns the hold that {@code write} ends, or else {@code index}. */
+  private static long getHoldId(EventCommand write, long index) {
+    return switch (write) {
+      case Command.PurchaseHold purchase -> purchase.holdId();
+      case Command.ReleaseHold release -> release.holdId();
+      default -> index;
+    };
   }
 
   /** Returns the first seat that {@code write} is likely to read, or {@link #NO_SEAT}. */

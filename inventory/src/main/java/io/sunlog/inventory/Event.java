@@ -117,7 +117,21 @@ final class Event {
 
   /** Reads each cache line of this object, and returns an arbitrary value. */
   long prefetchFields() {
-    return definitionBytes + (undoLog == null ? 0 : 1) + times.group().length();
+    return definitionBytes + (undoLog == null ? 0 : 1) + (groupLimit == null ? 0 : 1);
+  }
+
+  /** As {@link #prefetchFields}, for the objects that every write reads. */
+  long prefetchParts() {
+    return seats.prefetchFields()
+        + holds.getModelledBytes()
+        + orders.getModelledBytes()
+        + expiredHolds.getCount()
+        + times.opensAtMillis();
+  }
+
+  /** As {@link #prefetchParts}, for the objects that the tables reference. */
+  int prefetchTables() {
+    return holds.getCount() + orders.getCount();
   }
 
   void markUsed() {

@@ -35,14 +35,24 @@ final class EventTable {
    * event's elements of the result, so only the thread that removes events may call it.
    */
   @Nullable Event[] findEventsByScope(long[] scopes, @Nullable String[] eventIds) {
+    int count = scopes.length;
     @Nullable Link[] table = buckets;
-    @Nullable Link[] links = new Link[scopes.length];
-    for (int i = 0; i < scopes.length; i++) {
-      links[i] = table[getBucket(scopes[i], table)];
+    int[] indexes = new int[count];
+    for (int i = 0; i < count; i++) {
+      indexes[i] = getBucket(scopes[i], table);
     }
-    @Nullable Event[] events = new Event[scopes.length];
-    for (int i = 0; i < scopes.length; i++) {
-      Link link = links[i];
+    long sum = 0;
+    for (int index : indexes) {
+      sum += table[index] == null ? 0 : 1;
+    }
+    for (int index : indexes) {
+      Link link = table[index];
+      sum += link == null ? 0 : link.scope();
+    }
+    CacheLoads.consumeSum(sum);
+    @Nullable Event[] events = new Event[count];
+    for (int i = 0; i < count; i++) {
+      Link link = table[indexes[i]];
       while (link != null && link.scope() != scopes[i]) {
         link = link.next();
       }

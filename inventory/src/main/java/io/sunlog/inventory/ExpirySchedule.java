@@ -78,9 +78,14 @@ final class ExpirySchedule {
     }
   }
 
-  /** Reads the slot of {@code holdId}, and returns an arbitrary value. */
-  long prefetchHold(long holdId) {
-    return recentHolds[FIELD_COUNT * getSlot(holdId) + ID];
+  /** Loads the slots of the first {@code count} of {@code holdIds} into the processor's cache. */
+  void prefetchHolds(long[] holdIds, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = getSlot(holdIds[i]);
+      sum += recentHolds[FIELD_COUNT * slot + ID] + (recentEventIds[slot] == null ? 0 : 1);
+    }
+    CacheLoads.consumeSum(sum);
   }
 
   private static int getSlot(long holdId) {

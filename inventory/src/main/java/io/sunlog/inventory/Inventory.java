@@ -128,7 +128,7 @@ public final class Inventory implements StateMachine {
 
   @Override
   public void prefetchCommands(byte[][] commands, long[] scopes) {
-    prefetcher.prefetchCommands(commands, scopes);
+    prefetcher.prefetchCommands(commands, scopes, appliedIndex.getPlain() + 1);
   }
 
   /** A repeated hold or extension reports the hold's remaining time, which is 0 if it is gone. */

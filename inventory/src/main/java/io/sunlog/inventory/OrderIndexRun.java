@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,13 +154,12 @@ final class OrderIndexRun implements Snapshot {
     }
     Map<String, Integer> offsetsById = new HashMap<>();
     ByteWriter ids = new ByteWriter();
+    Function<String, Integer> idWriter = id -> run.capacity() + writeId(id, ids);
     long[] pairs = new long[ENTRY_COUNT];
     int[] nextSlots = bucketStarts.clone();
     for (OrderIndexChunk chunk : chunks) {
       for (int slot = 0; slot < OrderIndexChunk.CAPACITY; slot++) {
-        int idOffset =
-            offsetsById.computeIfAbsent(
-                chunk.eventIds[slot], id -> run.capacity() + writeId(id, ids));
+        int idOffset = offsetsById.computeIfAbsent(chunk.eventIds[slot], idWriter);
         long hash = chunk.buyerHashes[slot];
         pairs[nextSlots[getBucket(hash)]++] = getFingerprint(hash) << Integer.SIZE | idOffset;
       }

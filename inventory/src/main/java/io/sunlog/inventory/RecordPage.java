@@ -117,10 +117,14 @@ final class RecordPage implements SizedPart {
       header.writeNumber(MAX_RECORDS + count).writeBytes(Arrays.copyOf(ordinals, count));
     }
     int minIncrement = ordinals == null ? 1 : 0;
+    int minIdOffset = 0;
+    int start = dataStart;
     for (int slot = 0; slot < count; slot++) {
-      header.writeNumber(
-          getIdOffset(slot) - (slot == 0 ? 0 : getIdOffset(slot - 1) + minIncrement));
-      header.writeNumber(getEnd(slot) - getStart(slot));
+      int idOffset = getIdOffset(slot);
+      int end = getEnd(slot);
+      header.writeNumber(idOffset - minIdOffset).writeNumber(end - start);
+      minIdOffset = idOffset + minIncrement;
+      start = end;
     }
     kind.writePart(output, header.toByteArray());
     output.write(bytes, dataOffset + dataStart, getByteCount());
@@ -133,7 +137,7 @@ final class RecordPage implements SizedPart {
 
   /** Reads each cache line of this object, and returns an arbitrary value. */
   int prefetchFields() {
-    return count + (ordinals == null ? 0 : 1) + bytes.length;
+    return count + (ordinals == null ? 0 : 1);
   }
 
   /** Reads the ends of the directory and of the records, and returns an arbitrary value. */

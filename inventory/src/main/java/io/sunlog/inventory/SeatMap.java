@@ -114,22 +114,28 @@ final class SeatMap extends SeatSearch {
     undoLog = log;
   }
 
-  /** Reads the memory that a change of {@code seat} uses, and returns an arbitrary value. */
-  long prefetchSeat(int seat) {
-    int block = layout.findBlock(seat);
-    return getTakenBits(seat / Long.SIZE)
-        + counts[2 * layout.getSectionOfBlock(block)]
-        + (owners[block] == null ? 0 : 1)
-        + prefetchRunBound(block);
+  /** Reads each cache line of this object, and returns an arbitrary value. */
+  int prefetchFields() {
+    return layout.getSeatCount() + heldCount + (undoLog == null ? 0 : 1);
   }
 
-  /** Follows {@link #prefetchSeat}. */
-  long prefetchOwner(int seat) {
+  /** Adds the memory that a change of {@code seat} uses, apart from its owner, to {@code loads}. */
+  void addSeatLoads(int seat, CacheLoads loads) {
+    int block = layout.findBlock(seat);
+    loads.addElement(bits, 2 * (seat / Long.SIZE));
+    loads.addElement(counts, 2 * layout.getSectionOfBlock(block));
+    loads.addElement(owners, block);
+    addRunBoundLoad(block, loads);
+  }
+
+  /** It reads nothing of the block's array, not even its length. */
+  @SuppressWarnings("ReferenceEquality")
+  void addOwnerLoad(int seat, CacheLoads loads) {
     int block = layout.findBlock(seat);
     long[] blockOwners = owners[block];
-    return blockOwners == null || blockOwners.length == 0
-        ? 0
-        : blockOwners[seat - layout.getBlockStart(block)];
+    if (blockOwners != null && blockOwners != DEFERRED_OWNERS) {
+      loads.addElement(blockOwners, seat - layout.getBlockStart(block));
+    }
   }
 
   SeatLayout getLayout() {

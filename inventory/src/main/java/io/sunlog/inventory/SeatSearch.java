@@ -42,8 +42,8 @@ abstract class SeatSearch {
     System.arraycopy(previous.runBounds, 0, runBounds, 0, previous.runBounds.length);
   }
 
-  long prefetchRunBound(int block) {
-    return runBounds[block];
+  void addRunBoundLoad(int block, CacheLoads loads) {
+    loads.addElement(runBounds, block);
   }
 
   /** Notes a change in {@code block}. With {@code freed}, a seat may have become available. */

@@ -18,9 +18,13 @@ class CommandPrefetcherTest {
     RandomOperations operations = new RandomOperations(random, 300, 150, 200);
     int version = 1 + random.nextInt(4);
     StateMachine plain = new InventoryDriver().enableVersion(version).machine;
-    StateMachine prefetching = new InventoryDriver().enableVersion(version).machine;
+    InventoryDriver driver = new InventoryDriver().enableVersion(version);
     for (long index = 0; index < 4000; ) {
-      byte[][] commands = new byte[1 + random.nextInt(64)][];
+      if (random.nextInt(10) == 0) {
+        driver = driver.copyThroughSnapshot(); // Its events have not derived their owners.
+      }
+      StateMachine prefetching = driver.machine;
+      byte[][] commands = new byte[1 + random.nextInt(100)][];
       long[] scopes = new long[commands.length];
       for (int offset = 0; offset < commands.length; offset++) {
         byte[] command = CommandCodec.encodeCommand(operations.generateCommand(index + offset));
@@ -42,7 +46,7 @@ class CommandPrefetcherTest {
         }
       }
     }
-    assertThat(InventoryDriver.writeSnapshot(prefetching.captureSnapshot()))
+    assertThat(InventoryDriver.writeSnapshot(driver.machine.captureSnapshot()))
         .isEqualTo(InventoryDriver.writeSnapshot(plain.captureSnapshot()));
   }
 
