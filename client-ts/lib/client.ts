@@ -14,7 +14,7 @@ const FEED_POLL_INTERVAL_MS = 100;
 export interface ClientOptions extends Credentials {
   /** The HTTP addresses of replicas or gateways, nearest first, such as `http://10.0.0.1:7002`. */
   endpoints: readonly string[];
-  /** Uses only the endpoints of this `cluster_id`. By default the first status decides, and the client follows a restore. */
+  /** Uses only the endpoints of this `cluster_id`. By default most endpoints decide, and the client follows a restore. */
   clusterId?: string;
   /** From a call to its result, retries included. Default: 15,000. */
   timeoutMs?: number;

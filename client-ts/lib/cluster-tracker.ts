@@ -22,7 +22,7 @@ export class ClusterTracker {
   /** The cluster that the first restore has replaced, to which an operator may return. */
   #originalId: string | undefined;
 
-  /** Without `configuredId`, the first status decides. */
+  /** Without `configuredId`, the first status gives the id, until most endpoints report another. */
   constructor(endpointCount: number, configuredId: string | undefined) {
     if (configuredId !== undefined && (typeof configuredId !== 'string' || configuredId === '')) {
       throw new TypeError(`clusterId must be a non-empty string, but is ${JSON.stringify(configuredId)}`);
@@ -50,6 +50,11 @@ export class ClusterTracker {
       this.#clusterId = id;
       this.#members = new Set(reporters);
     }
+  }
+
+  /** Returns whether most endpoints have reported the id, not counting `failedCount` that gave no status. */
+  isConfirmed(failedCount: number): boolean {
+    return this.#isConfigured || 2 * this.#members.size > this.#endpointCount - failedCount;
   }
 
   /** Returns why the client must not use `endpoint`, if so. */

@@ -30,7 +30,7 @@ export class Endpoint {
   readonly #clockTokens = new ClockTokens();
   readonly #cluster: ClusterTracker;
   #isSuspected = false;
-  #isIdentifying = false;
+  #identification: Promise<boolean> | undefined;
   #nextProbeMs = 0;
 
   constructor(url: string, { token, ca }: Credentials, cluster: ClusterTracker) {
@@ -39,11 +39,11 @@ export class Endpoint {
     }
     this.#url = new URL(url);
     this.#cluster = cluster;
-    if (token !== undefined && !this.#isSecure()) throw new TypeError(`a token needs https, but an endpoint is '${url}'`);
+    if (token !== undefined && !this.isSecure()) throw new TypeError(`a token needs https, but an endpoint is '${url}'`);
     this.#headers = token === undefined ? {} : { authorization: `Bearer ${token.trim()}` };
     http.validateHeaderValue('authorization', this.#headers.authorization ?? '');
     const options = { keepAlive: true, timeout: IDLE_TIMEOUT_MS };
-    this.#agent = this.#isSecure() ? new https.Agent({ ...options, ca }) : new http.Agent(options);
+    this.#agent = this.isSecure() ? new https.Agent({ ...options, ca }) : new http.Agent(options);
   }
 
   /** Whether it has failed, and has not reported since that it is ready. */
@@ -59,18 +59,20 @@ export class Endpoint {
   probeIfDue(): void {
     if (!this.#isSuspected || performance.now() < this.#nextProbeMs) return;
     this.#nextProbeMs = Infinity;
-    this.identifyCluster();
+    void this.identifyCluster();
     void this.#sendProbe({ method: 'GET', path: '/readyz' }).then(({ outcome }) => {
       this.#isSuspected = outcome !== 'ok' || this.#findMismatch() !== undefined;
       this.#nextProbeMs = performance.now() + PROBE_INTERVAL_MS;
     });
   }
 
-  /** Asks the endpoint, in the background, which cluster it serves. */
-  identifyCluster(): void {
-    if (this.#isIdentifying) return;
-    this.#isIdentifying = true;
-    void this.#sendProbe(STATUS_REQUEST).then(() => (this.#isIdentifying = false));
+  /** Asks the endpoint which cluster it serves, and resolves to whether it has answered. */
+  identifyCluster(): Promise<boolean> {
+    this.#identification ??= this.#sendProbe(STATUS_REQUEST).then(({ outcome }) => {
+      this.#identification = undefined;
+      return outcome === 'ok';
+    });
+    return this.#identification;
   }
 
   /** A failure of the transport is the response `unknown`, with the reason `unreachable`. */
@@ -117,7 +119,7 @@ export class Endpoint {
     const headers = { ...this.#headers };
     if (body !== undefined) headers['content-type'] = 'application/json';
     if (this.#cluster.clusterId !== undefined) headers['sunlog-cluster-id'] = encodeURIComponent(this.#cluster.clusterId);
-    const request = (this.#isSecure() ? https : http).request(this.#url, { agent: this.#agent, method, path, headers });
+    const request = (this.isSecure() ? https : http).request(this.#url, { agent: this.#agent, method, path, headers });
     return {
       response: new Promise((resolve, reject) => request.on('response', resolve).on('error', reject).end(body)),
       cancel: () => request.destroy(new Error('no response in time')),
@@ -133,7 +135,7 @@ export class Endpoint {
     this.#agent.destroy();
   }
 
-  #isSecure(): boolean {
+  isSecure(): boolean {
     return this.#url.protocol === 'https:';
   }
 }

@@ -6,6 +6,7 @@ import type { Credentials } from './types.js';
 
 const FAILOVER_DELAY_MS = 1_000;
 const ATTEMPT_TIMEOUT_MS = 8_000;
+const MAX_COMPARISON_MS = 1_000;
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1_000;
 
@@ -27,6 +28,8 @@ export class Router {
   readonly #endpoints: Endpoint[];
   readonly #closeListeners = new Set<() => void>();
   readonly #cluster: ClusterTracker;
+  /** Resolves once requests may be sent to the cluster of the first status, or of most endpoints. */
+  #comparison: Promise<void> | undefined;
   #hasComparedEndpoints = false;
   #isClosed = false;
 
@@ -54,9 +57,37 @@ export class Router {
       const { response } = await this.#sendAttempts(STATUS_REQUEST, deadlineMs);
       if (response.outcome !== 'ok') return response;
     }
-    if (!this.#hasComparedEndpoints && !this.#isClosed) this.#endpoints.forEach((endpoint) => endpoint.identifyCluster());
-    this.#hasComparedEndpoints = true;
-    return undefined;
+    if (this.#isClosed) return undefined;
+    this.#comparison ??= this.#compareEndpoints();
+    if (this.#hasComparedEndpoints) return undefined;
+    let timer: NodeJS.Timeout | undefined;
+    const timeout = new Promise<Envelope>((resolve) => {
+      const failure = createUnknown('timeout', 'no result within timeoutMs; too few endpoints have named their cluster');
+      timer = setTimeout(resolve, Math.max(0, deadlineMs - performance.now()), failure);
+    });
+    return Promise.race([this.#comparison.then(() => undefined), timeout]).finally(() => clearTimeout(timer));
+  }
+
+  /** Asks all endpoints for their cluster. TLS excludes another cluster, so it needs no answers. */
+  #compareEndpoints(): Promise<void> {
+    const answers = this.#endpoints.map((endpoint) => endpoint.identifyCluster());
+    let failedCount = 0;
+    return new Promise((resolve) => {
+      const finishWait = () => {
+        clearTimeout(timer);
+        this.#hasComparedEndpoints = true;
+        resolve();
+      };
+      const timer = setTimeout(finishWait, MAX_COMPARISON_MS).unref();
+      if (this.#endpoints.every((endpoint) => endpoint.isSecure()) || this.#cluster.isConfirmed(0)) return finishWait();
+      void Promise.all(answers).then(finishWait);
+      for (const answer of answers) {
+        void answer.then((isAnswered) => {
+          if (!isAnswered) failedCount++;
+          if (this.#cluster.isConfirmed(failedCount)) finishWait();
+        });
+      }
+    });
   }
 
   async deliverRequest(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
@@ -101,7 +132,7 @@ export class Router {
         if (!attempts.delete(endpoint)) return;
         if (response.outcome !== 'unknown' || response.reason === 'session_expired') return finishCall(response);
         if (response.reason !== 'overloaded') endpoint.markSuspected();
-        if (response.reason === WRONG_CLUSTER) endpoint.identifyCluster();
+        if (response.reason === WRONG_CLUSTER) void endpoint.identifyCluster();
         lastFailure = response;
         scheduleAttempt(computeBackoffMs(++failureCount));
       };

@@ -100,6 +100,24 @@ test('another cluster at a reused address is not used, and a restore of most end
   await waitUntil(async () => (await client.listEvents()).index === 0);
 });
 
+test('a new client sends no request to another cluster at its first address', async (context) => {
+  const servers = await startServers(context);
+  servers[0].status.cluster_id = 'trial';
+
+  assert.equal((await createClient(context, servers).appendRecord(RECORD)).outcome, 'ok');
+  assert.deepEqual(servers[0].requests, []);
+});
+
+test('a new client uses its only answering endpoint', async (context) => {
+  const server = await startServer(context, () => OK);
+  const silent = http.createServer(() => {});
+  await once(silent.listen(0, '127.0.0.1'), 'listening');
+  context.after(() => silent.close().closeAllConnections());
+  const client = createClient(context, [server, { url: `http://127.0.0.1:${silent.address().port}` }]);
+
+  assert.deepEqual(await client.listEvents(), OK);
+});
+
 test('a client does not follow its only endpoint to an unrelated cluster', async (context) => {
   const server = await startServer(context, () => OK);
   const client = createClient(context, [server], { timeoutMs: 500 });
