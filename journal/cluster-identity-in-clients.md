@@ -25,7 +25,7 @@ While as many endpoints have shown only other ids as have shown the client's, it
 
 ## Limits
 
-- A client without a configured id that **starts** while an address is reused can send its first requests to the other cluster, until a second endpoint answers. With one endpoint, no rule can tell. This is [WRONG-450](wrong-450-new-client-trusts-first-endpoint.md).
+- A client without a configured id that **starts** while an address is reused can send its first requests to the other cluster, until a second endpoint answers. With one endpoint, no rule can tell. This is [WRONG-450](wrong-450-new-client-trusts-first-endpoint.md), whose fix later added a bounded wait for a majority.
 - Such a client follows a majority of its endpoints to any restored or recovered cluster.
 - Two clusters with equal ids are not told apart. TLS separates them, as each deployment has its own authority.
 

@@ -93,7 +93,8 @@ public final class ClientOptions {
 
   /**
    * Uses only the endpoints that serve the cluster with this {@code cluster_id}. By default the
-   * client takes the id from the first endpoint that answers, and follows a restore.
+   * client takes the id from its endpoints, and follows a restore. Without TLS, it first waits up
+   * to 1 s for most of them to agree.
    */
   public ClientOptions setClusterId(String clusterId) {
     if (clusterId.isEmpty()) {

@@ -5,8 +5,10 @@ import io.sunlog.api.v1.ReplicaStatus;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,9 @@ final class ClusterTracker {
   /** Only a restore or a recovery reaches this index, which shows one at a server of 0.1.0. */
   private static final long MIN_RESTORED_INDEX = 1L << 38;
 
+  /** The longest wait of a new client for its silent endpoints, from the first status. */
+  private static final long MAX_COMPARISON_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final int endpointCount;
   private final boolean configured;
   private final Map<Endpoint, String> reportedIds = new HashMap<>();
@@ -33,10 +38,13 @@ final class ClusterTracker {
   /** The cluster that the first restore has replaced, to which an operator may return. */
   private @Nullable String originalId;
 
+  private boolean comparisonEnded;
+  private @Nullable Long comparisonStartNanos;
+
   private volatile String headerValue = "";
   private volatile @Nullable String replacingId;
 
-  /** Without {@code configuredId}, the first status decides. */
+  /** Without {@code configuredId}, the first status gives the id, until most report another. */
   ClusterTracker(int endpointCount, @Nullable String configuredId) {
     this.endpointCount = endpointCount;
     configured = configuredId != null;
@@ -85,6 +93,40 @@ final class ClusterTracker {
       replacingId = id;
     }
     return isAmbiguous() && !wasAmbiguous;
+  }
+
+  /** Lets a client without an id use the first status, as TLS excludes another cluster. */
+  void skipComparison() {
+    comparisonEnded = true;
+  }
+
+  /** Returns whether {@link #advanceComparison} has last returned false. */
+  boolean isComparing() {
+    return !comparisonEnded && comparisonStartNanos != null;
+  }
+
+  /**
+   * Returns false while the first status may be that of another cluster, so that no request may be
+   * sent. That ends once most endpoints agree, or most of those that have not failed.
+   */
+  boolean advanceComparison(List<Gateway> gateways, long nowNanos) {
+    if (comparisonEnded || configured || clusterId.isEmpty()) {
+      return true;
+    }
+    if (comparisonStartNanos == null) {
+      comparisonStartNanos = nowNanos;
+    }
+    // A disagreement closes all connections, which then count as failed.
+    long failedCount =
+        members.size() < reportedIds.size()
+            ? 0
+            : gateways.stream()
+                .filter(each -> each.getLastFailure() != null && !members.contains(each.endpoint))
+                .count();
+    comparisonEnded =
+        2L * members.size() > endpointCount - failedCount
+            || nowNanos - comparisonStartNanos >= MAX_COMPARISON_NANOS;
+    return comparisonEnded;
   }
 
   void removeEndpoint(Endpoint endpoint) {

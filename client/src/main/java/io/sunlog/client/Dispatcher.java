@@ -109,6 +109,9 @@ final class Dispatcher {
             .toList();
     router = new Router(gateways);
     clusterTracker = new ClusterTracker(gateways.size(), options.getClusterId());
+    if (connectionFactory.credentials() != null) {
+      clusterTracker.skipComparison();
+    }
     sharedReads = new SharedReads(loop, this::sendCall);
     readSharingEnabled = options.isReadSharingEnabled();
   }
@@ -385,6 +388,9 @@ final class Dispatcher {
 
   /** Ranks the gateways again, and sends the calls that had none. */
   void updateRoutes() {
+    if (!clusterTracker.advanceComparison(gateways, recentTimeNanos)) {
+      return;
+    }
     router.updateRanking();
     Response refusal = router.getRefusal();
     if (refusal != null) {
@@ -406,7 +412,7 @@ final class Dispatcher {
       for (Gateway gateway : gateways) {
         gateway.checkLiveness(nowNanos, elapsedNanos);
       }
-      if (router.detectStalls(nowNanos)) {
+      if (router.detectStalls(nowNanos) || clusterTracker.isComparing()) {
         updateRoutes();
       }
       retryBudget.recordElapsedTime(elapsedNanos);

@@ -99,14 +99,63 @@ class OtherClusterTest {
         .containsExactly(ENDPOINTS.get(0));
   }
 
+  /** WRONG-450. */
+  @Test
+  void newClientDoesNotUseAnotherClusterThatAnswersFirst() {
+    client = new SimulatedClient(options -> options, /* ageMillis= */ 0);
+    client.leader.clusterId = "trial";
+    client.neighbor.extraDelayMillis = () -> 20;
+
+    client.runLoad(100, 1);
+    client.runLoad(3000, 0);
+
+    assertThat(client.completions).hasSize(100);
+    assertThat(client.leader.attemptCount).isZero();
+  }
+
+  @Test
+  void newClientDoesNotWaitForASilentMinority() {
+    client = new SimulatedClient(options -> options, /* ageMillis= */ 0);
+    client.far.pauseProcess();
+
+    assertThat(countAnswers()).isEqualTo(100);
+    assertThat(client.getMaxLatencyMillis()).isLessThan(20);
+  }
+
+  @Test
+  void newClientDoesNotWaitForEndpointsThatRefuseIt() {
+    client = new SimulatedClient(options -> options, /* ageMillis= */ 0);
+    client.neighbor.killProcess();
+    client.far.killProcess();
+
+    assertThat(countAnswers()).isEqualTo(100);
+    assertThat(client.getMaxLatencyMillis()).isLessThan(100);
+  }
+
+  @Test
+  void newClientUsesItsOnlyAnsweringEndpointAfterASecond() {
+    startClientThatReachesOnlyTheLeader("sales");
+
+    assertThat(client.completions).hasSize(1);
+    assertThat(client.getMaxLatencyMillis()).isLessThan(1100);
+  }
+
+  /** The client's input is that of the test above, apart from a name that it does not know. */
   @Test
   @ExpectedToFail(value = "WRONG-450", withExceptions = AssertionError.class)
-  void newClientDoesNotUseAnotherClusterThatAnswersFirst() {
-    ClusterTracker tracker = new ClusterTracker(ENDPOINTS.size(), null);
+  void newClientDoesNotUseAnotherClusterThatAloneAnswers() {
+    startClientThatReachesOnlyTheLeader("trial");
 
-    var unused = tracker.recordStatus(ENDPOINTS.get(0), createStatus("trial"));
+    assertThat(client.leader.attemptCount).isZero();
+  }
 
-    assertThat(tracker.findMismatch(ENDPOINTS.get(0))).isNotNull();
+  private void startClientThatReachesOnlyTheLeader(String clusterId) {
+    client = new SimulatedClient(options -> options, /* ageMillis= */ 0);
+    client.leader.clusterId = clusterId;
+    client.neighbor.pauseProcess();
+    client.far.pauseProcess();
+    client.runLoad(1, 1);
+    client.runLoad(2000, 0);
   }
 
   private static ReplicaStatus createStatus(String clusterId) {

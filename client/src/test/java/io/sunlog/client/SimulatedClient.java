@@ -40,6 +40,11 @@ final class SimulatedClient {
   }
 
   SimulatedClient(UnaryOperator<ClientOptions> customizer) {
+    this(customizer, 10_000);
+  }
+
+  /** The client has run without load for {@code ageMillis}. */
+  SimulatedClient(UnaryOperator<ClientOptions> customizer, long ageMillis) {
     channel.freezeTime();
     ClientOptions options =
         customizer.apply(new ClientOptions(List.of("leader:1", "neighbor:2", "far:3")));
@@ -60,7 +65,7 @@ final class SimulatedClient {
       sessions.add(new Session(null, dispatcher, new Sequencer(dispatcher, routingKey, state)));
     }
     dispatcher.startTicks();
-    runLoad(10_000, 0);
+    runLoad(ageMillis, 0);
   }
 
   /** Replaces the sessions with ones that have no client id yet. */
