@@ -42,6 +42,9 @@ final class LogFragments {
   /** The start of the answer to {@link #hint}, from any peers that have the same bytes. */
   private ByteArrayOutputStream received = new ByteArrayOutputStream();
 
+  /** Whether a fragment was requested in the present wait, which has then had its start delay. */
+  private boolean started;
+
   private int checksum;
   private LogPosition hint = LogPosition.ORIGIN;
 
@@ -87,6 +90,7 @@ final class LogFragments {
 
   /** Fragments would take bandwidth from a transfer that is only slow. */
   void recordPartialChunk() {
+    started = false;
     sinceOtherProgress.restart();
   }
 
@@ -94,8 +98,8 @@ final class LogFragments {
     if (!logEnd.equals(log.getLastPosition()) || local.peers().countPeers(this::isAhead) == 0) {
       resetToLogEnd();
       sinceOtherProgress.restart();
-    } else if (sinceOtherProgress.hasElapsed(START_DELAY_NANOS)
-        && sinceRequest.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS)) {
+      started = started && local.peers().countPeers(this::isSource) > 0;
+    } else if (hasDelayElapsed() && sinceRequest.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS)) {
       if (findUnaskedSource() == Membership.NO_REPLICA) {
         askedPeers = ReplicaSets.EMPTY;
       }
@@ -108,7 +112,7 @@ final class LogFragments {
       int sender, Message.LogFragment fragment, Consumer<Message.LogTailChunk> receiver) {
     if (!fragment.request().equals(createRequest())
         || fragment.term() > local.terms().getTerm()
-        || !sinceOtherProgress.hasElapsed(START_DELAY_NANOS)) {
+        || !hasDelayElapsed()) {
       return;
     }
     if (fragment.sizeBytes() == 0) {
@@ -135,6 +139,12 @@ final class LogFragments {
     if (isSource(sender)) {
       requestFragment(sender);
     }
+  }
+
+  /** After a catch-up from other peers, only an ordinary request's timeout must pass again. */
+  private boolean hasDelayElapsed() {
+    return sinceOtherProgress.hasElapsed(
+        started ? Timeouts.RESEND_INTERVAL_NANOS : START_DELAY_NANOS);
   }
 
   /** Returns whether the log has changed. */
@@ -178,6 +188,7 @@ final class LogFragments {
 
   private void requestFragment(int peer) {
     if (peer != Membership.NO_REPLICA) {
+      started = true;
       askedPeers |= ReplicaSets.of(peer);
       sinceRequest.restart();
       context.sendMessage(peer, createRequest());
