@@ -56,6 +56,15 @@ public final class Applier {
   private static final int MAX_QUEUED_INDEX_COUNT = 4096;
 
   /**
+   * A larger backlog is that of a replay or a catch-up. Half of the excess, up to this count, is
+   * queued at once, or execution would wait for a cold protocol thread after each small step.
+   */
+  private static final int MAX_REPLAY_INDEX_COUNT = 32_768;
+
+  /** A paged state below this part of the heap is far from its resident limit. */
+  private static final int SMALL_STATE_DIVISOR = 16;
+
+  /**
    * A result's size is unknown until its command has committed. At this size of results a feed
    * record ends, and execution is suspended until the feed has room. Replicas exchange whole
    * records, so all must use the same value.
@@ -408,7 +417,7 @@ public final class Applier {
     return (queue.isSuspended()
             || deferredAction != null
             || (queuedPosition.index() < getQueueLimit()
-                && loads.hasRoomForEntries(getQueuedBytes())))
+                && loads.hasRoomForEntries(mayEvictUnits() ? getQueuedBytes() : 0)))
         && !feed.isBacklogFull()
         && !loads.isEntryWaiting();
   }
@@ -454,8 +463,8 @@ public final class Applier {
     if (queue.isSuspended()) {
       queue.resumeTasks();
     } else {
-      startEntries(
-          log.getEntries(queuedPosition.index() + 1, getQueueLimit(), loads.getMaxQueuedBytes()));
+      long maxBytes = mayEvictUnits() ? loads.getMaxQueuedBytes() : Long.MAX_VALUE;
+      startEntries(log.getEntries(queuedPosition.index() + 1, getQueueLimit(), maxBytes));
     }
   }
 
@@ -547,9 +556,19 @@ public final class Applier {
     return log.getBytesAfter(state.getIndex()) - log.getBytesAfter(queuedPosition.index());
   }
 
+  /** After a start, even a small state is not fully resident. */
+  private boolean mayEvictUnits() {
+    return memoryUse.stateBytes() >= context.getLimits().heapBytes() / SMALL_STATE_DIVISOR;
+  }
+
   private long getQueueLimit() {
     long lastIndex = Math.min(log.getCommitIndex(), unconfirmedLimit);
-    long limit = Math.min(lastIndex, state.getIndex() + MAX_QUEUED_INDEX_COUNT);
+    long maxCount =
+        Math.clamp(
+            (lastIndex - state.getIndex() - MAX_REPLAY_INDEX_COUNT) / 2,
+            MAX_QUEUED_INDEX_COUNT,
+            MAX_REPLAY_INDEX_COUNT);
+    long limit = Math.min(lastIndex, state.getIndex() + maxCount);
     // Padding takes no time to apply, and all writes after an election wait behind it.
     while (limit < lastIndex && log.getEntry(limit + 1).isPadding()) {
       limit = log.getEntry(limit + 1).getLastIndex();

@@ -42,8 +42,13 @@ public record ApplierFixture(
   /** The other members of {@code membership} never connect. */
   public static ApplierFixture createFixture(
       EchoStateMachine stateMachine, BatchExecutor executor, Membership membership) {
+    return createFixture(stateMachine, executor, membership, Limits.DEFAULT);
+  }
+
+  static ApplierFixture createFixture(
+      EchoStateMachine stateMachine, BatchExecutor executor, Membership membership, Limits limits) {
     ReplicaOptions options =
-        new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC_WITH_LEASES, Limits.DEFAULT);
+        new ReplicaOptions(membership, 0, 1, TuningPolicy.AUTOMATIC_WITH_LEASES, limits);
     List<DiskRequest> diskRequests = new ArrayList<>();
     ReplicaContext context =
         new ReplicaContext(
@@ -51,7 +56,7 @@ public record ApplierFixture(
             new SplittableRandom(1),
             new RecordingEffects(diskRequests),
             new ClockReading(0, 0));
-    AppliedState state = new StateLoader(stateMachine, Limits.DEFAULT).createEmptyState(membership);
+    AppliedState state = new StateLoader(stateMachine, limits).createEmptyState(membership);
     MutableState mutable = MutableState.recover(context, RecoveredState.EMPTY, state.getPrefix());
     LocalState local = mutable.createViews();
     return new ApplierFixture(
