@@ -38,11 +38,11 @@ final class ServeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     CompletableFuture<Void> serverStarted = new CompletableFuture<>();
+    BackgroundPriority.startOnSmallMachine();
     HeapManager.start(serverStarted);
     try (SunlogServer server =
         SunlogServer.start(ServerConfiguration.load(configurationFile, insecure))) {
       serverStarted.complete(null);
-      BackgroundPriority.startOnSmallMachine();
       try (ShutdownHook _ = new ShutdownHook(() -> stopServer(server))) {
         server.awaitTermination();
       }

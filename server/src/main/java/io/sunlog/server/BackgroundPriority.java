@@ -34,6 +34,11 @@ public final class BackgroundPriority {
   /** Several of the threads start on demand. */
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(1);
 
+  /** Most threads appear during the replica's start. See journal/restart-under-load.md. */
+  private static final Duration START_SCAN_INTERVAL = Duration.ofMillis(200);
+
+  private static final int START_SCAN_COUNT = 20;
+
   /** With more cores, the kernel finds an idle one for the protocol thread. */
   private static final int MAX_CORE_COUNT = 4;
 
@@ -69,9 +74,9 @@ public final class BackgroundPriority {
   private static void scanThreads() {
     BackgroundPriority priority = new BackgroundPriority(INCREMENTS_BY_NAME_PREFIX);
     try {
-      while (true) {
+      for (long count = 0; ; count++) {
         priority.lowerPriorities();
-        Thread.sleep(SCAN_INTERVAL);
+        Thread.sleep(count < START_SCAN_COUNT ? START_SCAN_INTERVAL : SCAN_INTERVAL);
       }
     } catch (IOException | InterruptedException e) {
       LOGGER.warn("The background threads keep their priority", e);
