@@ -30,12 +30,14 @@ import io.sunlog.statemachine.PendingCommands;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.Timetable;
+import java.lang.invoke.ConstantBootstraps;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +57,18 @@ public final class Inventory implements StateMachine {
 
   private static final long NO_TRANSACTION = -1;
 
+  /** A release store, unlike a volatile one, does not wait for the thread's earlier stores. */
+  private static final VarHandle APPLIED_INDEX =
+      ConstantBootstraps.fieldVarHandle(
+          MethodHandles.lookup(), "appliedIndex", VarHandle.class, Inventory.class, long.class);
+
   private final EventStore events;
   private final ColdReservations coldReservations;
   private final EventTotals totals;
   private final CommandPrefetcher prefetcher;
 
   /** Conflict tests read it during another event's command. */
-  private final AtomicLong appliedIndex;
+  private volatile long appliedIndex;
 
   private long memoryBudgetBytes = Long.MAX_VALUE;
   private long diskBudgetBytes;
@@ -79,17 +86,17 @@ public final class Inventory implements StateMachine {
   Inventory(EventStore events, long appliedIndex) {
     this.events = events;
     coldReservations = new ColdReservations(events);
-    this.appliedIndex = new AtomicLong(appliedIndex);
+    this.appliedIndex = appliedIndex;
     totals = events.getTotals();
     prefetcher = new CommandPrefetcher(events.getResidentEvents(), events.getSchedule());
   }
 
   @Override
   public byte[] apply(long index, long logTimeMillis, byte[] command) {
-    if (index <= appliedIndex.getPlain()) {
+    if (index <= appliedIndex) {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
-    appliedIndex.setRelease(index);
+    APPLIED_INDEX.setRelease(this, index);
     events.getEvictedChanges().spillIfNeeded(() -> {});
     Result result;
     Event event = prefetcher.moveToCommand(command);
@@ -128,7 +135,7 @@ public final class Inventory implements StateMachine {
 
   @Override
   public void prefetchCommands(byte[][] commands, long[] scopes) {
-    prefetcher.prefetchCommands(commands, scopes, appliedIndex.getPlain() + 1);
+    prefetcher.prefetchCommands(commands, scopes, appliedIndex + 1);
   }
 
   /** A repeated hold or extension reports the hold's remaining time, which is 0 if it is gone. */
@@ -342,7 +349,7 @@ public final class Inventory implements StateMachine {
   }
 
   long getAppliedIndex() {
-    return appliedIndex.get();
+    return appliedIndex;
   }
 
   /** Returns the events that {@code command} would use now. Other threads get an estimate. */

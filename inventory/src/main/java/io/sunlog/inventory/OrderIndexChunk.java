@@ -1,32 +1,39 @@
 package io.sunlog.inventory;
 
+import java.lang.invoke.ConstantBootstraps;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Consecutive entries of the {@link OrderIndex}. One thread appends, while others read. */
 final class OrderIndexChunk {
   static final int CAPACITY = 1024;
 
+  /** A release store, unlike a volatile one, does not wait for the thread's earlier stores. */
+  private static final VarHandle COUNT =
+      ConstantBootstraps.fieldVarHandle(
+          MethodHandles.lookup(), "count", VarHandle.class, OrderIndexChunk.class, int.class);
+
   final long[] buyerHashes = new long[CAPACITY];
   final String[] eventIds = new String[CAPACITY];
-  private final AtomicInteger count = new AtomicInteger();
+  private volatile int count;
 
   private MeasuredPart part = createPart(0);
   private int capturedCount;
 
   int getCount() {
-    return count.get();
+    return count;
   }
 
   void addEntry(long buyerHash, String eventId) {
-    int slot = count.getPlain();
+    int slot = count;
     buyerHashes[slot] = buyerHash;
     eventIds[slot] = eventId;
-    count.setRelease(slot + 1);
+    COUNT.setRelease(this, slot + 1);
   }
 
   /** Passes the events of {@code buyerHash} in the first {@code entryCount} entries. */

@@ -4,9 +4,11 @@ import io.sunlog.core.execution.session.SessionTable;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.CommandKinds;
 import io.sunlog.core.model.support.Timeouts;
+import java.lang.invoke.ConstantBootstraps;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,18 @@ public final class ExecutionTimer {
   /** This many short commands share a reading of the clock, which takes 30 ns. */
   private static final int MAX_UNTIMED_COUNT = 16;
 
+  /** A release store, unlike a volatile one, does not wait for the thread's earlier stores. */
+  private static final VarHandle PUBLISHED_COMMAND_COUNT =
+      ConstantBootstraps.fieldVarHandle(
+          MethodHandles.lookup(),
+          "publishedCommandCount",
+          VarHandle.class,
+          ExecutionTimer.class,
+          long.class);
+
   private final @Nullable LongSupplier clock;
   private long commandCount;
-  private final AtomicLong publishedCommandCount = new AtomicLong();
+  private volatile long publishedCommandCount;
   private volatile long queryNanos;
   private boolean sliced;
   private long startNanos;
@@ -50,7 +61,7 @@ public final class ExecutionTimer {
 
   /** Returns the number of executed commands and queries. Any thread may call it. */
   public long getCommandCount() {
-    return publishedCommandCount.get();
+    return publishedCommandCount;
   }
 
   /** Returns the time that the executing thread has spent on queries. Any thread may call it. */
@@ -90,7 +101,7 @@ public final class ExecutionTimer {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the executing thread writes it.
   void recordQuery(long durationNanos) {
     queryNanos += durationNanos;
-    publishedCommandCount.setRelease(++commandCount);
+    PUBLISHED_COMMAND_COUNT.setRelease(this, ++commandCount);
   }
 
   /** Precedes a command for which the state machine estimates {@code estimateNanos}, or 0. */
@@ -101,7 +112,7 @@ public final class ExecutionTimer {
   }
 
   void recordCommand(byte[] command, long estimateNanos, SessionTable.Execution execution) {
-    publishedCommandCount.setRelease(++commandCount);
+    PUBLISHED_COMMAND_COUNT.setRelease(this, ++commandCount);
     if (clock == null) {
       return;
     }

@@ -3,7 +3,6 @@ package io.sunlog.core.execution.machine;
 import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
 
 /** The locks, striped by scope, that let other threads query a state while commands change it. */
@@ -64,7 +63,7 @@ final class ScopeLocks {
   private final Stripe[][] singleStripes;
 
   /** The tasks that may be querying on other threads. Only the state's owner raises it. */
-  private final AtomicInteger readerCount = new AtomicInteger();
+  private volatile int readerCount;
 
   ScopeLocks(StateMachine stateMachine) {
     this.stateMachine = stateMachine;
@@ -79,13 +78,13 @@ final class ScopeLocks {
   }
 
   /** The state's owner calls it before it passes queries to another thread. */
-  void addReader() {
-    readerCount.incrementAndGet();
+  synchronized void addReader() {
+    readerCount++;
   }
 
   /** That thread calls it after its last use of the state. */
-  void removeReader() {
-    readerCount.decrementAndGet();
+  synchronized void removeReader() {
+    readerCount--;
   }
 
   /**
@@ -93,7 +92,7 @@ final class ScopeLocks {
    * it locks none, since the next one starts after the command's entry, with that entry's index.
    */
   Stripe[] lockForCommand(long scope, byte[] command) {
-    if (readerCount.get() == 0) {
+    if (readerCount == 0) {
       return NO_STRIPES;
     }
     Stripe[] locked =
