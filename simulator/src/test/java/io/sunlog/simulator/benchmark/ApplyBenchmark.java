@@ -39,7 +39,7 @@ import java.util.zip.CheckedOutputStream;
  * Measures a replica's execution of {@link SurgeTraffic}. Arguments: variant, seconds of log time,
  * seed, and the milliseconds for which a write is pending, or 0 for no queries. Before each entry
  * it reads 4 MiB of other memory, as the other threads of a busy machine would. It prints checksums
- * of all outputs, so that two builds can be compared. journal/apply.md has the command.
+ * of all outputs, to compare two builds. journal/apply-prefetching.md has the command.
  */
 public final class ApplyBenchmark {
   private static final int QUERIES_PER_ENTRY = 400;
