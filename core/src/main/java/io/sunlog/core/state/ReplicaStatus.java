@@ -162,6 +162,12 @@ public record ReplicaStatus(
         peers.stream().map(PeerStatus::createDisconnectedStatus).toList());
   }
 
+  /** Returns whether this replica has told its peers that it takes the leader for failed. */
+  public boolean suspectsLeader() {
+    Message.Heartbeat heartbeat = peers.get(self).heartbeat();
+    return heartbeat != null && heartbeat.election().suspect() != Membership.NO_REPLICA;
+  }
+
   /** Returns the number of open grants that {@code replica} holds. */
   public int countGrants(int replica) {
     return (int) grants.stream().filter(grant -> grant.holder() == replica).count();

@@ -54,6 +54,7 @@ public final class StatusCache {
             status.voterState(),
             status.term(),
             status.leader(),
+            status.suspectsLeader(),
             status.handoffTarget(),
             status.quorums(),
             status.quorumReaders(),

@@ -75,6 +75,7 @@ public final class StatusTranslator {
         .setNotReadyReason(failure == null ? "" : failure.reason())
         .setRestartSafe(status.isRestartSafe(status.self()))
         .setTermLease(status.termLease())
+        .setSuspectsLeader(status.suspectsLeader())
         .setPolicy(new PolicyTranslator(membership).formatPolicy(status.policy()))
         .setMemory(formatMemory(status.memory()))
         .setVersions(formatVersions(versions))

@@ -43,6 +43,22 @@ class SuspicionTest extends Scenario {
   }
 
   @Test
+  void statusShowsTheSuspicionWhileTheReplicaIsStillReady() {
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+
+    getReplica(TOKYO_1).pauseProcess();
+    cluster.runFor(ofMillis(200));
+    assertThat(cluster.getStatus(SEOUL).suspectsLeader()).isFalse();
+    cluster.runFor(ofMillis(100));
+    assertThat(cluster.getStatus(SEOUL).suspectsLeader()).isTrue();
+    assertThat(cluster.getStatus(SEOUL).ready()).isTrue();
+
+    cluster.runFor(ofSeconds(2));
+    assertThat(cluster.getStatus(SEOUL).suspectsLeader()).isFalse();
+  }
+
+  @Test
   void leaderOnBusyHostKeepsItsTermThroughLongerStalls() {
     startCluster();
     startRecordLoad(TOKYO_1, ofMillis(10), 1);
