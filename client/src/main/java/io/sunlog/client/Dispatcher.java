@@ -29,7 +29,16 @@ import org.slf4j.LoggerFactory;
  * calls over through a queue, and whatever has queued when the loop wakes forms one batch.
  */
 final class Dispatcher {
-  private record Retry(long dueNanos, Call call) {}
+  /** Those that are due together go oldest first, whichever gateways they have left. */
+  private record Retry(long dueNanos, Call call) implements Comparable<Retry> {
+    @Override
+    public int compareTo(Retry other) {
+      return Long.signum(
+          dueNanos == other.dueNanos
+              ? call.startNanos - other.call.startNanos
+              : dueNanos - other.dueNanos);
+    }
+  }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
   private static final Response CLOSED =
@@ -77,8 +86,7 @@ final class Dispatcher {
   private final CallList calls = new CallList();
   private final RetryBudget retryBudget = new RetryBudget();
   private final OutageQueue outageQueue;
-  private final Queue<Retry> retries =
-      new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos() - right.dueNanos()));
+  private final Queue<Retry> retries = new PriorityQueue<>();
   private final Queue<Link> unflushedLinks = new ArrayDeque<>();
   private @Nullable Future<?> tickTask;
   private long recentTimeNanos;
@@ -249,7 +257,7 @@ final class Dispatcher {
     }
   }
 
-  /** Returns false if no gateway is reachable, or if none has room for a {@code queued} call. */
+  /** Returns false if no gateway is reachable, or if none has room for a call that may wait. */
   private boolean trySendCall(Call call, boolean queued) {
     if (call.isAbandoned()) {
       completeCall(call, ABANDONED);
@@ -276,6 +284,10 @@ final class Dispatcher {
       }
     }
     if (refused && queued) {
+      return false;
+    }
+    if (refused && outageQueue.followsRegionLoss(recentTimeNanos)) {
+      router.getNearest().forEach(near -> near.recoveryWindow.raiseSize(near.attemptCount));
       return false;
     }
     if (call.attemptCount++ == 0) {
@@ -321,15 +333,20 @@ final class Dispatcher {
     }
     call.uncertain = call.hasEffect();
     call.lastResponse = response;
+    if (router.isRegionLost(Objects.requireNonNull(call.lastGateway))) {
+      outageQueue.recordRegionLoss(recentTimeNanos);
+    }
     long backoffNanos = RetryPolicy.drawBackoffNanos(call.attemptCount, response);
     retries.add(new Retry(recentTimeNanos + backoffNanos, call));
   }
 
   private boolean admitRetry(Call call, Response response) {
-    if (!RetryPolicy.isOverloaded(response)) {
+    GatewayHealth health = Objects.requireNonNull(call.lastGateway).health;
+    // The connection to a failed replica fills too, and this client then refuses the attempts.
+    if (!RetryPolicy.isOverloaded(response) || health.isSuspect()) {
       return true;
     }
-    Objects.requireNonNull(call.lastGateway).health.recordOverload();
+    health.recordOverload();
     return retryBudget.takeRetries(1);
   }
 
@@ -415,6 +432,7 @@ final class Dispatcher {
       if (router.detectStalls(nowNanos) || clusterTracker.isComparing()) {
         updateRoutes();
       }
+      router.confirmSuspects(nowNanos);
       retryBudget.recordElapsedTime(elapsedNanos);
       for (Gateway gateway : gateways) {
         if (router.shouldAbandon(gateway, nowNanos) || admitMove(gateway)) {

@@ -286,6 +286,17 @@ final class Gateway {
     }
   }
 
+  /** Probes {@code witness}, and records this replica as unreachable if that sees a failover. */
+  void consultWitness(Gateway witness, long nowNanos) {
+    if (witness.health.isProbeDue(nowNanos, /* busy= */ true)) {
+      witness.sendProbe(nowNanos);
+    }
+    if (witness.health.reportsFailoverAfter(health)) {
+      health.recordTimeout();
+      recordUnreachable("no response to a liveness probe during an election");
+    }
+  }
+
   /** Sends a probe if a response has been awaited for too long since {@code startNanos}. */
   void sendProbeIfSilent(long nowNanos, long startNanos) {
     if (health.isSilenceProbeDue(nowNanos, startNanos)) {

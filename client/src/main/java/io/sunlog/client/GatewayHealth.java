@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class GatewayHealth {
   private static final long MIN_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   static final long MAX_LIVENESS_TIMEOUT_NANOS = MILLISECONDS.toNanos(4_000);
+
+  /** Just above the silence after which the replicas suspect a leader. */
+  private static final long SUSPICION_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+
   private static final long RECONNECT_TIMEOUT_NANOS = MILLISECONDS.toNanos(6_000);
   private static final long BUSY_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long IDLE_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -62,6 +66,7 @@ final class GatewayHealth {
   private long livenessTimeoutNanos = MAX_LIVENESS_TIMEOUT_NANOS;
   private @Nullable ReplicaStatus status;
   private long readinessChangeNanos;
+  private long termChangeNanos;
   private long statusRequestNanos;
 
   /** Whether the replica has been ready since it was last unreachable, and from when. */
@@ -105,6 +110,30 @@ final class GatewayHealth {
 
   boolean hasLostLeader() {
     return status != null && hasBeenReady && status.getNotReadyReason().equals(Responses.NO_LEADER);
+  }
+
+  /**
+   * Returns whether this replica has suspected the leader during the silence of {@code other}, or
+   * has a later term that {@code other} does not lead. A new leader is silent under its backlog.
+   */
+  boolean reportsFailoverAfter(GatewayHealth other) {
+    return status != null
+        && other.status != null
+        && ((status.getTerm() > other.status.getTerm()
+                && !status.getLeader().equals(other.status.getId()))
+            || (status.getSuspectsLeader() && statusRequestNanos - other.lastResponseNanos > 0));
+  }
+
+  /**
+   * Returns whether only a recent election keeps the replica from being ready. One that is cut off
+   * from its peers enters no new term.
+   */
+  boolean isJoiningNewTerm() {
+    return status != null
+        && hasBeenReady
+        && (hasLostLeader() || status.getNotReadyReason().equals("lagging"))
+        && !hasStableReadiness(statusRequestNanos)
+        && statusRequestNanos - termChangeNanos < STABLE_READINESS_NANOS;
   }
 
   /** Returns whether the readiness is old enough for the other replicas' to have been probed. */
@@ -157,6 +186,12 @@ final class GatewayHealth {
   /** Returns whether nothing has arrived for a few round trips, although a probe is outstanding. */
   boolean isOverdue() {
     return silenceNanos >= MIN_STALL_TIMEOUT_NANOS + 3 * roundTripNanos + uploadNanos;
+  }
+
+  /** Returns whether the replica is still reachable, but silent for longer than a leader may be. */
+  boolean isSuspect() {
+    return isReachable()
+        && silenceNanos >= SUSPICION_TIMEOUT_NANOS + 3 * roundTripNanos + uploadNanos;
   }
 
   /** Returns whether this replica responded in the second half of the silence of {@code other}. */
@@ -295,6 +330,9 @@ final class GatewayHealth {
     if (status == null || status.getReady() != newStatus.getReady()) {
       readinessChangeNanos = nowNanos;
     }
+    if (status == null || status.getTerm() != newStatus.getTerm()) {
+      termChangeNanos = nowNanos;
+    }
     statusRequestNanos = probeStartNanos;
     if (status == null || !hasBeenReady) {
       hasBeenReady = newStatus.getReady();
@@ -323,9 +361,14 @@ final class GatewayHealth {
     if (status == null || silenceNanos < timeoutNanos + graceNanos) {
       return false;
     }
+    recordTimeout();
+    return true;
+  }
+
+  /** Makes the replica unreachable. Its probe stays outstanding. */
+  void recordTimeout() {
     status = null;
     sampleCount = 0;
-    return true;
   }
 
   /** Records that the probe or its connection failed. */

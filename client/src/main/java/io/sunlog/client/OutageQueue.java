@@ -9,6 +9,10 @@ import java.util.function.Predicate;
  * replicas that return run uncompiled code and replay their logs. All calls at once would slow them
  * further and look like an overload, in which most fail. Owned by the event loop. See
  * journal/restart-under-load.md.
+ *
+ * <p>It also holds the calls for which the next region has no room after the loss of the nearest.
+ * That backlog ends by itself, but outlasts the retry budget. See
+ * journal/region-loss-on-four-cores.md.
  */
 final class OutageQueue {
   /** It may contain completed calls, each for at most {@link #timeoutNanos}. */
@@ -16,6 +20,7 @@ final class OutageQueue {
 
   private final long timeoutNanos;
   private long lastOutageNanos;
+  private boolean regionLost;
 
   /** {@code timeoutNanos} is the timeout of a call. */
   OutageQueue(long timeoutNanos) {
@@ -25,6 +30,17 @@ final class OutageQueue {
   /** Records that no replica is reachable at {@code nowNanos}. */
   void recordOutage(long nowNanos) {
     lastOutageNanos = nowNanos;
+    regionLost = false;
+  }
+
+  /** Records that calls move to a more distant region at {@code nowNanos}. */
+  void recordRegionLoss(long nowNanos) {
+    lastOutageNanos = nowNanos;
+    regionLost = true;
+  }
+
+  boolean followsRegionLoss(long nowNanos) {
+    return regionLost && nowNanos - lastOutageNanos < timeoutNanos;
   }
 
   /**

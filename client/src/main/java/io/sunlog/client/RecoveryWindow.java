@@ -28,6 +28,11 @@ final class RecoveryWindow {
     }
   }
 
+  /** Keeps a replica busy that has {@code pendingCount} attempts when the queue starts. */
+  void raiseSize(int pendingCount) {
+    size = Math.max(size, pendingCount);
+  }
+
   void resetSize() {
     size = MIN_SIZE;
   }

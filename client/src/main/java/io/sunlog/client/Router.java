@@ -167,6 +167,28 @@ final class Router {
     return changed;
   }
 
+  /**
+   * Gives up a silent gateway before its liveness timeout if the nearest responsive one has lost
+   * the leader meanwhile. The calls then reach the next region before the election ends.
+   */
+  void confirmSuspects(long nowNanos) {
+    for (Gateway gateway : gateways) {
+      if (gateway.attemptCount > 0 && gateway.health.isSuspect()) {
+        candidates.stream()
+            .filter(other -> !other.health.isOverdue())
+            .findFirst()
+            .ifPresent(witness -> gateway.consultWitness(witness, nowNanos));
+      }
+    }
+  }
+
+  /** Returns whether {@code gateway} is unreachable, and its calls go to a more distant region. */
+  boolean isRegionLost(Gateway gateway) {
+    return !gateway.health.isReachable()
+        && !nearest.isEmpty()
+        && isClearlyNearer(gateway, nearest.get(0));
+  }
+
   private boolean detectStall(Gateway gateway, long nowNanos) {
     if (gateway.attemptCount == 0) {
       return false;
@@ -194,10 +216,15 @@ final class Router {
         && !isClearlyNearer(gateway, other);
   }
 
-  /** Distant gateways are probed rarely, so they still seem ready at the start of an election. */
+  /**
+   * Distant gateways are probed rarely, so they still seem ready at the start of an election. Some
+   * are also ready a round trip before the others at its end.
+   */
   private static boolean mayAwaitElection(Gateway gateway, List<Gateway> ready) {
     return isClearlyNearer(gateway, ready.get(0))
-        && ready.stream().allMatch(other -> gateway.health.lostLeaderAfterStatusOf(other.health));
+        && (gateway.health.isJoiningNewTerm()
+            || ready.stream()
+                .allMatch(other -> gateway.health.lostLeaderAfterStatusOf(other.health)));
   }
 
   private static boolean isClearlyNearer(Gateway gateway, Gateway other) {

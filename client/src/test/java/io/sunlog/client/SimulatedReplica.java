@@ -30,8 +30,11 @@ final class SimulatedReplica {
   long executionMillis;
 
   boolean hasLeader = true;
+  boolean suspectsLeader;
   boolean lagging;
   long term;
+  String id = "replica";
+  String leaderId = "";
 
   /** Attempts beyond this many pending ones are refused as overloaded, without execution. */
   int creditLimit = Integer.MAX_VALUE;
@@ -182,6 +185,7 @@ final class SimulatedReplica {
   private Response createStatus() {
     var status = ReplicaStatus.newBuilder().setRole(role).setReady(hasLeader && !lagging);
     status.setClusterId(clusterId).setRestored(restored).setTerm(term);
+    status.setSuspectsLeader(suspectsLeader).setId(id).setLeader(leaderId);
     return FakeReplica.OK.toBuilder()
         .setStatus(status.setNotReadyReason(hasLeader ? (lagging ? "lagging" : "") : "no_leader"))
         .build();
