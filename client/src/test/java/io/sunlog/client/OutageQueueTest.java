@@ -60,7 +60,7 @@ class OutageQueueTest {
     client.runLoad(14_000, REQUESTS_PER_MILLISECOND);
 
     assertThat(client.countAttempts()).isGreaterThan(client.submittedCount);
-    assertThat(client.getMaxLatencyMillis()).isLessThan(7_000);
+    assertThat(client.getMaxLatencyMillis()).isLessThan(5_500);
   }
 
   @Test
