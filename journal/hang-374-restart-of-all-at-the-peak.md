@@ -1,11 +1,16 @@
 # HANG-374: a restart of all replicas at the peak stops writes for over 10 s
 
-**Open.** No fix has been attempted. **Found by** the [runs on separate machines](four-cores-at-the-limit.md) and an [audit](independent-check-of-0-1-0.md), and listed by a review (all models).
+**Partly fixed.** **Found by** the [runs on separate machines](four-cores-at-the-limit.md) and an [audit](independent-check-of-0-1-0.md), and listed by a review (all models).
 
-**Symptom.** At 200,000 operations a second, writes stop for 11 to 13 s, and about 3 million outcomes are unknown. No data is lost. Planned changes at 45,000 a second, 15 s after a cold start, had a p99 of 10 s, against 0.72 s when warm.
+**Symptom.** At 200,000 operations a second, writes stopped for 11 to 13 s, and about 3 million outcomes were unknown. No data was lost. Planned changes at 45,000 a second, 15 s after a cold start, had a p99 of 10 s, against 0.72 s when warm.
 
-**Cause.** A leader commits after 5.6 to 8.9 s. By then over a million requests wait, the code is not compiled yet, and the compilers take more than one of four cores, so the gateways shed load for several seconds more.
+**Cause.** The client sent all waiting calls to the cold replicas at once, took their slow reading for an overload, and failed the calls. That load also slowed the protocol thread, from which the replay got only 128 KiB of entries for each iteration. The compilers take over a third of the CPU time.
+The first guess, that the gateways admit too much, was wrong.
 
-**Suggested fix.** Admit less during a replay, and start with compiled code.
+**Fix.** The client releases an outage's calls in order, at the replicas' pace. A replay takes larger steps, and the background threads have their low priority from the start. [The measurements](restart-under-load.md) have each gain.
+Writes now resume after 6 to 8 s. A machine with spare cores has no unknown outcome, and a saturated one had 22,000 to 758,000. The planned changes had a p99 of 0.39 s.
 
-**Test.** `PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` runs `restart-at-peak.yaml`, and is expected to fail. It needs a whole machine, and has been run only at 1% of its rate, to check it for errors. It failed there too, on four cores of an overloaded machine, which shows nothing about the peak. The planned changes have no test.
+**Left.** The target of 5 s, the backlog without spare cores, and clients other than Java's.
+
+**Tests.** `OutageQueueTest` and `ReplayPacingTest` fail without the fixes.
+`PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` is no longer expected to fail, and its twin for 5 s is. Both need 32 idle cores, and neither has been run on the final code. Their workload on 22 busy cores met the 10 s, but had 25,778 unknown outcomes. The planned changes have no test.

@@ -1,6 +1,6 @@
 # A restart of all replicas, and a region's return, at the peak
 
-The workloads are `restart-at-peak.yaml` ([HANG-374](hang-374-restart-of-all-at-the-peak.md)) and the halves of a *region's return*: the selling region is killed at 200,000 operations a second, and starts 20 s later.
+The workloads are `restart-at-peak.yaml` ([HANG-374](hang-374-restart-of-all-at-the-peak.md)) and the halves of `region-return.yaml`, in which the selling region is killed at 200,000 operations a second, and starts 20 s later.
 Most runs were shortened to 12 s before the fault and 20 to 22 s after the start. Times count from the processes' start.
 
 Nine replicas, the relay and the generator shared 22 virtual cores, beside other work on the same host; some runs had 32 cores. **Every run that is reported here was checked and linearizable, and nearly all are void as latency measurements**, as the generator was late.
@@ -62,6 +62,34 @@ The pacer's fault needed a long replay. A replica defers a snapshot's offer unti
 The share rises geometrically because the compiler needs a number of calls, not a share. It also ends faster than the controller reacts: a call that still goes to the survivors after the leader has left them crosses twice.
 The existing slow start, over 5 s, applied only between equally near replicas.
 
+## Before and after, alternating
+
+*Before* is 62c1cf38, which already has a faster execution thread than the tables above. These had 22 cores, while builds saturated the host's other ten.
+
+| Restart of all; seed | 901 | 902 | 903 |
+|---|---|---|---|
+| Writes resume, s: before; after | 13.3; 7.6 | 10.3; 7.5 | Over 15; 6.9 |
+| Unknown of 6.6 million, thousands | 3,116; 65 | 2,791; 758 | 3,993; 22 |
+| The median write is below 1 s from, s | 14; 17 | 16; not within 20 | Not within 20; 17 |
+| Steal | 4.0; 0.6 | 1.0; 2.4 | 22; 0.3 |
+
+A later run with 20 s before the fault had writes after 7.2 s, and 25,778 unknown. Those were all Tokyo's, sent 8 to 11 s after the start, when the backlog was longest. Its length then matches the generator's limit of 500,000 calls for each of Tokyo's three clients, so that is the likely cause.
+Four runs on 32 cores, with the first two changes and various compiler options, had no unknown outcome, and writes after 5.7 to 6.7 s. The final code was not run on 32 cores.
+
+**Planned changes** 16 to 25 s after a restart of all, at 45,000 a second, were two leader moves across the world, and `w` from 3 to 5 and back. No second's p99 exceeded 391 ms, and no outcome was unknown. That is one run, without a run of the old code.
+
+| Return; the home region's write p99, ms | Frankfurt, before | Frankfurt, after | Tokyo, after |
+|---|---|---|---|
+| The survivors | 108 to 118 | 111 to 120 | 223 to 225 |
+| The worst second before the replicas are ready | 208 | 412 | 395 |
+| The worst second after that | 950 | 224 | 182 |
+| Ready; the leader is back, s | 10.8; 11.7 | 8.9; 11.0 | 7.3; 9.4 |
+| Seconds 10 to 15 | 295, 950, 194, 89, 70, 47 | 224, 74, 76, 64, 49, 35 | 62, 50, 70, 51, 48, 47 |
+| Without a fault, about | 28 | 28 | 42 |
+| Steal | 10.5 | 14.5 | 0.3 |
+
+That is one pair, and Tokyo has no run of the old code.
+
 ## Tried and rejected
 
 | Option | Result |
@@ -81,8 +109,8 @@ Wrong guesses: that the gateways admit too much, that the heap's growth matters 
 
 ## What stands in the way
 
-- **Writes within 5 s** are missed by about 1 s on a quiet machine. The obstacle is HotSpot's profiling and C2, as the runs without them show: 3.8 and 4.3 s. The next step is a JDK whose AOT cache has profiles or code under ZGC.
-- **The queue needs spare capacity.** If the cold cluster only just carries the demand, every call waits about as long as the outage lasted, until the client stops holding new calls after one timeout. Before, most calls failed at once, and the median recovered after about 16 s. Letting new calls pass after half a timeout is untried.
+- **Writes within 5 s** are missed by about 1 s on a quiet machine, and by 2 to 3 s on a busy one. The obstacle is HotSpot's profiling and C2, as the runs without them show: 3.8 and 4.3 s. The next step is a JDK whose AOT cache has profiles or code under ZGC.
+- **The full rate within 10 s** is answered if cores are spare, but with a latency of seconds until 12 to 19 s. The queue needs spare capacity. If the cold cluster only just carries the demand, every call waits about as long as the outage lasted, until the client stops holding new calls after one timeout. Before, most calls failed at once, and the median recovered after about 16 s. Letting new calls pass after half a timeout is untried.
 - **Only the Java client and the stateless gateway have the queue and the gradual return.** The window is for each client, so thousands of small clients still arrive together. That was not measured.
-- **No second slower than the survivors plus 25 ms** is missed in the first 3 s, before any request reaches the returning replicas: Frankfurt had 142 to 196 ms against 108, and Tokyo 270 to 381 against 224. Two starting JVMs take 4 cores each from the machine, and the survivors' client loops then wait for a core twice as long as they run. At 60,000 operations a second, Tokyo had 266. Separate machines were not measured.
-- **Within 10 ms from 10 s on** is reached 1 to 3 s late. The replay of the replica's own log, the transfer and the entries after the snapshot run in series, and the calls then need 2 s to return.
+- **No second slower than the survivors plus 25 ms** is missed in the first 3 s, before any request reaches the returning replicas: Frankfurt had 142 to 196 ms against 108, or 412 with steal, and Tokyo 270 to 395 against 224. Two starting JVMs take 4 cores each from the machine, and the survivors' client loops then wait for a core twice as long as they run. At 60,000 operations a second, Tokyo had 266. Separate machines were not measured.
+- **Within 10 ms from 10 s on** is reached 1 to 5 s late. The replay of the replica's own log, the transfer and the entries after the snapshot run in series, and the calls then need 2 s to return.

@@ -9,6 +9,7 @@ from harness import BASE_PORT, SUNLOG, SystemTest, expect_failure, mark_slow, ru
 RATE_SCALE = float(os.environ.get("RATE_SCALE", "1"))
 WORKLOAD_DIRECTORY = SUNLOG.parent / "workloads"
 MAX_WRITE_GAP_MS = 10_000
+TARGET_WRITE_GAP_MS = 5_000
 
 
 @mark_slow
@@ -22,16 +23,22 @@ class PeakLoadTest(SystemTest):
                    RATE_SCALE, "--base-port", BASE_PORT, *options, timeout_s=800)
         return json.loads((output_directory / "report.json").read_text())
 
-    @expect_failure("HANG-374")
-    def test_writes_resume_within_10_s_of_a_restart_of_all_replicas(self):
+    def assert_writes_resume(self, max_gap_ms):
         report = self.run_workload("restart-at-peak.yaml")
         fault = report["faults"][0]
         downtime_ms = 1000 * (fault["end_s"] - fault["at_s"])
         gap_ms = max(region["longest_write_gap_ms"] for phase in report["phases"]
                      for region in phase["regions"].values())
         # With the client timeout of 15 s, an unknown outcome is a request that waited for longer still.
-        self.assertTrue(gap_ms - downtime_ms <= MAX_WRITE_GAP_MS and report["unknown"] == 0,
+        self.assertTrue(gap_ms - downtime_ms <= max_gap_ms and report["unknown"] == 0,
                         f"a write gap of {gap_ms} ms, and {report['unknown']} unknown outcomes")
+
+    def test_writes_resume_within_10_s_of_a_restart_of_all_replicas(self):
+        self.assert_writes_resume(MAX_WRITE_GAP_MS)
+
+    @expect_failure("HANG-374")
+    def test_writes_resume_within_5_s_of_a_restart_of_all_replicas(self):
+        self.assert_writes_resume(TARGET_WRITE_GAP_MS)
 
     @expect_failure("HANG-378")
     def test_100_000_watchers_cause_no_unknown_outcome(self):
