@@ -62,7 +62,7 @@ The command above with `--restart london-1`, and with `--seats 120000` and no ol
 **The CPU target is missed, and the restart's is met in these runs.** There is one run for each row, not three alternating pairs.
 
 - The rise from 17% to 35% is not explained. Of its 14 s in 18, snapshots' threads have 0.7, the compiler 4.7 and the protocol threads 3.2; threads that no step touches rose too, and the host was busier.
-  Step 7 is the suspect, as it makes the snapshot's code hot. Two pairs with and without it, on three replicas and overloaded cores, contradicted each other: 54 against 83 (that run collapsed), and 82 against 63.
+  Step 7 is the suspect, as it makes the snapshot's code hot. Two pairs with and without it, on three replicas and overloaded cores, contradicted each other: 54 against 83, and 82 against 63. Two of three runs without it collapsed, with 523,371 and 337,554 unknown outcomes, at a load average of 80 to 120 on the host.
 - Step 7 stays because it alone bounds the replay. In those pairs a restart took 6.5 and 2.8 s with it, and 31.9 and 12.0 s without.
 - The restarts of 3.1 and 3.3 s are favourable. The old requests go on for some seconds after the benchmark, so the last snapshot left only them to replay. At the rate of steps 1 to 5, a kill just before a snapshot would add about 1.5 s.
 
