@@ -24,6 +24,7 @@ An entry describes the code of its own time, and a later one can replace its des
 
 - [A sale's opening at a million operations a second](surge.md)
 - [An opening at 200,000 operations a second](opening-roofline.md)
+- [A restart of all replicas, and a region's return, at the peak](restart-under-load.md)
 - [Baseline](baseline.md)
 - [Batches from the socket to the gateway](client-loops.md)
 - [CPU time at the design rate](design-rate-cpu.md)
@@ -33,6 +34,7 @@ An entry describes the code of its own time, and a later one can replace its des
 - [Measuring SOFAJRaft and etcd fairly](peer-baselines.md)
 - [One thread for the protocol and the replica sockets](event-loop.md)
 - [Replicas of 4 and 8 cores at their limit](four-cores-at-the-limit.md)
+- [Replicas outside a sale wake less often](peripheral-replicas.md)
 - [Roofline of a write and a read](roofline.md)
 - [Sessions as bytes in their pages](sessions-in-pages.md)
 - [Single requests: their cost, and callers that retry at once](single-requests.md)
@@ -43,11 +45,14 @@ An entry describes the code of its own time, and a later one can replace its des
 - [The other interfaces after the batched data path](interface-costs.md)
 - [The transport's bytes and CPU time](transport-cost.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The loss of a region on machines of 4 cores](region-loss-on-four-cores.md)
+- [Where the time goes at 500,000 operations a second](time-at-500000-a-second.md)
 - [Why the main job's CPU time rose by a quarter](cpu-after-grants.md)
 - [The main job after the fixes since 0.1.0](main-job-after-the-fixes-since-0-1-0.md)
 
 ## Replication and execution
 
+- [Overlapping the cache misses of writes](apply-prefetching.md)
 - [A batch of commands as one log entry](batch-entries.md)
 - [Applying writes, conflict tests and feed pages](apply.md)
 - [Background transfers under limited bandwidth](background-transfers.md)
@@ -116,6 +121,7 @@ Bugs:
 - [HANG-362: one needed voter with a slow disk made elections fail](hang-362-slow-voter.md)
 - [HANG-363: a leader resigned although nobody could be elected](hang-363-resignation-without-a-successor.md)
 - [HANG-374: a restart of all replicas at the peak stops writes for over 10 s](hang-374-restart-of-all-at-the-peak.md)
+- [HANG-530: a restarted voter waited twice before it fetched fragments](hang-530-fragments-wait-twice.md)
 - [HANG-376: a restarted voter waits for a slow holder (open)](hang-376-restarted-voter-waits.md)
 - [HANG-377: six slow disks stop the commits of a healthy quorum (partly fixed)](hang-377-slow-witnesses.md)
 - [HANG-445: two replicas that cannot replicate took turns as leader, without end](hang-445-leaders-that-cannot-replicate-take-turns.md)
@@ -158,7 +164,7 @@ Bugs:
 - [OTHER-448: a replica adopted the unknown log time](other-448-unknown-log-time-adopted.md)
 - [WRONG-322: an empty replacement released a grant whose witnesses still answered](wrong-322-replacement-releases-grant.md)
 - [WRONG-400: after an outage, one follower's fast clock ended holds early](wrong-400-a-followers-fast-clock-ends-holds.md)
-- [WRONG-491: a fast follower's gain in a partition ends a hold early (open)](wrong-491-a-partitioned-followers-gain-is-adopted.md)
+- [WRONG-491: a fast follower's gain in a partition ends a hold early](wrong-491-a-partitioned-followers-gain-is-adopted.md)
 
 ## Gateways, admission and overload
 
@@ -251,6 +257,7 @@ Bugs:
 
 ## Storage and snapshots
 
+- [Loads of old events](loads-of-old-events.md)
 - [Directories and backups record the state machine's name](state-machine-name.md)
 - [Old orders, restarts and the disk budget](cold-reads-and-starts.md)
 - [Snapshots that write only what changed](incremental-snapshots.md)

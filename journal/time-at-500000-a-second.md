@@ -37,11 +37,12 @@ The typical write waits for the network, and for about 9 ms in batches. The slow
 Shedding is not expensive by itself. In runs that shed load, the replicas took 12.1 to 12.2 cores, as in those that did not; the figure rises because it is divided by the *answered* operations.
 Only the snapshots grew, from 0.36 to between 0.7 and 1.1 cores, as sessions keep the results of unanswered writes.
 
-Of what 30b2e9ac lacked, at 300,000 a second: grants take 1.4 of 11.8 cores (one run with `regional_leases=false`), and the feed's compression 0.8. Paging and sessions are in [the execution thread's part](apply.md).
+Of what 30b2e9ac lacked, at 300,000 a second: grants take 1.4 of 11.8 cores (one run with `regional_leases=false`), and the feed's compression 0.8. Paging and sessions are in [the execution thread's part](apply-prefetching.md), which did not get slower since 30b2e9ac.
 
 ## Changes
 | Change | Its gain alone |
 |---|---|
+| [Overlapping the cache misses of writes](apply-prefetching.md) | A third of the execution thread's time; the table has two thirds of that gain |
 | [Replicas outside a sale wake less often](peripheral-replicas.md) | 0.16 of a core on each of six |
 | The compressor pauses after eight blocks instead of each | 0.84 to 0.64 cores at 300,000 a second, one pair |
 | A region's load raises the cost of one more grant | **No measured gain** in CPU time, in one pair. 77% of the log's entries were granted writes, two in each. The controller's simulation has 24 grants instead of 48, and by a model of the batches 29% fewer such entries, with the same share of the catalogs granted |
