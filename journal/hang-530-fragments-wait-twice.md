@@ -15,5 +15,6 @@
 | With it and the fix | 11 of 60 | 7.6 to 9.4 |
 
 **What remains.** One of the 11 seeds was traced. The test's limits allow 384 bytes in flight, so each of the 19 entries after the snapshot took a round trip of 180 ms, which is HANG-21. The catch-up also spends 1.6 s on the holder itself, as that is the nearest source; skipping it was not tried.
+A [review](review-of-the-last-losses-and-replaced-tests.md) found that it is not only HANG-21, and added `writesResumeAlthoughTheVoterNeedsAShortCatchUpBeforeTheFragments`, which is expected to fail.
 
 **Test.** The scenario above, which fails without the fix.

@@ -58,6 +58,7 @@ A query that was passed to a client loop keeps its state after an install, and c
 **Cost.** An index that has lost every copy reads as `log_compacted` up to 2 s later, if the last replica has only just connected. The replaced state stays in memory while its entries execute. No format changes: 0.1.0 ignores the new file.
 
 **Limits.** The records are still lost, in the same schedule, after one more fault: the former leader crashes between the install and the fsync of the file, an event that the entries need is damaged on its disk, or a client loop stalls in a query for the whole transfer.
+`leaderKeepsItsCopyIfItCrashesJustAfterTheInstall` shows the first, and is expected to fail. The other two have no test.
 If only the former leader cannot reach some peer when the holders are replaced, the others declare the indexes absent until that link returns.
 
 **Tests.** In `FormerLeaderFeedTest`, `leaderKeepsItsCopyAlthoughWritesNeedIt` was the expected failure, and the two `unconfirmedCopy...` tests cover a restart and the rule. `DelegatedReadInstallTest` covers the query.

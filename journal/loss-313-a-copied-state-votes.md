@@ -52,7 +52,7 @@ A replica that lagged from before the fork, and received the forked entry from i
 
 **Cost.** An upgrade from cffc894 or e15b2a44 waits for absent replicas if they are at least as many as the running holders of some committed entry: with `w` = 3, if two replicas of the last quorum do not start. No fork need exist, as the running replicas cannot tell.
 
-**Limits.** A fork after the last commit that any replica had stored, which later entries hide, is still decided by all votes. That is about the last second before the stop, and no test shows it. A copy that an earlier release made leaves no trace.
+**Limits.** A fork after the last commit that any replica had stored, which later entries hide, is still decided by all votes. That is about the last second before the stop; `copyOfAForkAfterTheLastStoredCommitConfirmsNoState` shows it, and is expected to fail. A copy that an earlier release made leaves no trace.
 If the earlier release acknowledged both sides of a fork, one side's sales stay only in their directories, whoever decides.
 
 **Tests.** `copyOfAnUnconfirmedLogConfirmsNoState` was the expected failure. `copyOfAnUnconfirmedLogFencesNoReplica` has a real fork, and `sevenReplicasSufficeAfterAStopUnderLoad` guards the availability.

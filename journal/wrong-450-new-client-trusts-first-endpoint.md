@@ -24,6 +24,7 @@ In Java the router just has no ranking until then, so a request does no more wor
 ## What remains, and why no fix is possible
 
 If none of its own endpoints answers in time, the client uses the other cluster. Its input is then that of a client whose own cluster has only that endpoint up, apart from a name that it does not know. Refusing both would end every use of one endpoint. `configuredIdNeverChanges` shows the remedy.
+A [review](review-of-the-last-losses-and-replaced-tests.md) agrees, with two corrections.
 
 ## Tests
 

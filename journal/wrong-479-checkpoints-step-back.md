@@ -43,6 +43,8 @@ A run in which all clocks were fast from the start, and are then corrected, writ
 In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. The new rules apply to them, but have no test with them.
 If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused.
 
+A [review](review-of-the-last-losses-and-replaced-tests.md) disagrees in part: a time that the clocks showed twice could still be refused.
+
 ## Tests
 
 In `TimeSearchTest`: `timesAreExactIfAClockOfTheCheckpointsStepsBackWithTheLeaders` for the writer's rule. `timeBeforeAllClocksStepBackRestoresNoLaterEntry` was the expected failure, and `timesWhileAllClocksWereBrieflySlowAreExact` and `timeBeforeAllClocksStepBackForGoodIsExactOrRefused` cover the two rows.

@@ -99,14 +99,22 @@ final class TimeSearchTest {
     setErrors(-1000 * stepSeconds, true);
     appendCommands(laterCount, true);
 
-    ArchiveReader reader = run.openReader();
-    for (var expected : indexes.entrySet()) {
-      try {
-        assertThat(reader.findIndex(expected.getKey())).isEqualTo(expected.getValue());
-      } catch (ArchiveException refusal) {
-        assertThat(refusal).hasMessageContaining("cannot restore the time");
-      }
-    }
+    verifyIndexesOrRefusals(indexes);
+  }
+
+  /**
+   * The clocks show this time twice, and no entry lies between its first occurrence and the step.
+   */
+  @Test
+  @ExpectedToFail(value = "WRONG-479", withExceptions = AssertionError.class)
+  void timeJustBeforeAllClocksStepBackForGoodIsExactOrRefused() throws Exception {
+    appendCommands(4, true);
+    Map<Instant, Long> indexes = appendCommands(1, true);
+    cluster.advanceTime(Duration.ofSeconds(1));
+    setErrors(-100_000, true);
+    appendCommands(30, true);
+
+    verifyIndexesOrRefusals(indexes);
   }
 
   /** The archive is the same if all clocks were fast, and then corrected. */
@@ -270,6 +278,17 @@ final class TimeSearchTest {
     ArchiveReader reader = run.openReader();
     for (var expected : indexes.entrySet()) {
       assertThat(reader.findIndex(expected.getKey())).isEqualTo(expected.getValue());
+    }
+  }
+
+  private void verifyIndexesOrRefusals(Map<Instant, Long> indexes) throws IOException {
+    ArchiveReader reader = run.openReader();
+    for (var expected : indexes.entrySet()) {
+      try {
+        assertThat(reader.findIndex(expected.getKey())).isEqualTo(expected.getValue());
+      } catch (ArchiveException refusal) {
+        assertThat(refusal).hasMessageContaining("cannot restore the time");
+      }
     }
   }
 }

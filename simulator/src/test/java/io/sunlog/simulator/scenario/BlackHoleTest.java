@@ -16,6 +16,7 @@ import io.sunlog.core.model.log.Payload.ClusterVersion;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.VersionReport;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
@@ -181,6 +182,38 @@ class BlackHoleTest extends CrashedHoldersScenario {
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
     healAndCheckHistory();
+  }
+
+  /**
+   * Without the 28 last entries, writes resume after over 7 s. Their catch-up then lasts until the
+   * holder can win again.
+   */
+  @Test
+  @ExpectedToFail(value = "HANG-530", withExceptions = AssertionError.class)
+  void writesResumeAlthoughTheVoterNeedsAShortCatchUpBeforeTheFragments() {
+    builder.setLimits(
+        new Limits.Builder()
+            .setLogCacheBytes(8 << 10)
+            .setSnapshotIntervalBytes(96 << 10)
+            .setSnapshotChunkBytes(128)
+            .build());
+    startCluster();
+    getReplica(SEOUL).killProcess();
+    for (int number = 0; number < 3; number++) {
+      submitWrite(TOKYO_1, InventoryRequests.appendRecord(60_000));
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(60_000)));
+      cluster.runFor(ofSeconds(1));
+    }
+    for (int number = 0; number < 28; number++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(2000)));
+    }
+    cluster.runFor(ofSeconds(1));
+    killLeaderAfterAppendTo(TOKYO_2, 2000);
+    dropMessages(Loss.DATA_AND_BULK_LANES, TOKYO_2);
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.TransferObject.FeedGap;
@@ -22,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * LOSS-262. The leader, tokyo-2 and seoul-1 hold a sale. The leader loses power before it has
@@ -134,6 +136,24 @@ class FormerLeaderFeedTest extends Scenario {
 
     assertSaleSurvivesTheLossOfTheOtherHolders();
     healAndCheckHistory();
+  }
+
+  /** The install has discarded the entries, and their records are not written yet. */
+  @Test
+  @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
+  void leaderKeepsItsCopyIfItCrashesJustAfterTheInstall() {
+    killOtherHoldersAndRequireAllSeven();
+    SimulatedReplica formerLeader = getReplica(TOKYO_1);
+    cluster.awaitEvent(SNAPSHOT_INSTALLED);
+    formerLeader.hangDiskQueue(DiskRequest.Queue.SNAPSHOT);
+    cluster.runFor(ofMillis(100));
+
+    formerLeader.killProcess();
+    formerLeader.repairDiskSpeed();
+    formerLeader.startProcess();
+    cluster.runFor(ofSeconds(10));
+
+    assertSaleSurvivesTheLossOfTheOtherHolders();
   }
 
   /** The leader may be a reverted machine, and the absent holder have another entry. */

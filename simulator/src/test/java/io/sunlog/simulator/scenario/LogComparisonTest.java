@@ -3,12 +3,14 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.state.context.ProtocolEvent.UNRELATED_EPOCH_DETECTED;
+import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sunlog.core.model.message.Lane;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs of one anonymous epoch. {@link RevertedMachineTest} has the forks that end a log. */
 class LogComparisonTest extends Scenario {
@@ -231,6 +234,30 @@ class LogComparisonTest extends Scenario {
     assertThat(getReporters(UNRELATED_EPOCH_DETECTED)).contains(0, 4);
   }
 
+  /**
+   * The two absent replicas have sold another seat than the two that run, and no replica has stored
+   * a commit of either sale. A confirmation would fence the absent ones. They never start here, as
+   * the simulator accepts a forked entry only before a snapshot.
+   */
+  @Test
+  @ExpectedToFail(value = "LOSS-313", withExceptions = AssertionError.class)
+  void copyOfAForkAfterTheLastStoredCommitConfirmsNoState() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {4, 5, 6, 7, 8};
+    stopEarlierReleaseBeforeItStoresTheCommit(SEAT + 1);
+    Map<Integer, MemoryFileSystem> divergedDisks =
+        Map.of(0, getReplica(0).copyDisk(), 1, getReplica(1).copyDisk());
+    stopEarlierReleaseBeforeItStoresTheCommit(SEAT);
+    applyToReplicas(replica -> replica.rollBackDisk(divergedDisks.get(replica.getIndex())), 0, 1);
+
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(0, 1));
+    cluster.runFor(ofSeconds(10));
+    Call secondSale = submitOrder(2, SEAT + 1);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(secondSale.isOk()).isFalse();
+  }
+
   /** Three replicas hold the committed entries, and only one the last entry. */
   @Test
   void sevenReplicasSufficeAfterAStopUnderLoad() throws IOException {
@@ -276,15 +303,36 @@ class LogComparisonTest extends Scenario {
   private void runEarlierReleaseWithSale(int seat) throws IOException {
     builder.setFeedRetentionBytes(4 << 20);
     startCluster();
-    Rule lag =
-        network.dropMessages(
-            envelope ->
-                IntStream.of(laggingReplicas).anyMatch(replica -> replica == envelope.recipient())
-                    && envelope.message().getLane() != Lane.CONTROL);
+    Rule lag = dropEntriesToLaggingReplicas();
     sellSeat(TOKYO_1, seat);
     appendRecords(TOKYO_1);
     stopEarlierRelease();
     lag.releaseMessages();
+  }
+
+  /** The sale is acknowledged, and a later entry hides it from the comparison of the logs' ends. */
+  private void stopEarlierReleaseBeforeItStoresTheCommit(int seat) throws IOException {
+    startCluster();
+    dropEntriesToLaggingReplicas();
+    Rule acknowledgements = network.holdMessages(hasType(Message.AppendAccepted.class));
+    Call order = submitOrder(TOKYO_1, seat);
+    cluster.runFor(ofMillis(20));
+    submitWrite(TOKYO_1, InventoryRequests.appendRecord(16));
+    cluster.runFor(ofMillis(130));
+    applyToReplicas(SimulatedReplica::hangDisk, getAllReplicas());
+    acknowledgements.releaseMessages();
+    awaitOk(order);
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    applyToReplicas(SimulatedReplica::repairDiskSpeed, getAllReplicas());
+    stopEarlierRelease();
+    network.releaseAllRules();
+  }
+
+  private Rule dropEntriesToLaggingReplicas() {
+    return network.dropMessages(
+        envelope ->
+            IntStream.of(laggingReplicas).anyMatch(replica -> replica == envelope.recipient())
+                && envelope.message().getLane() != Lane.CONTROL);
   }
 
   private void appendRecords(int gateway) {
