@@ -22,6 +22,7 @@ An entry describes the code of its own time, and a later one can replace its des
 
 ## Performance of the main job
 
+- [A million operations a second on machines of 8 cores](a-million-on-eight-cores.md)
 - [A sale's opening at a million operations a second](surge.md)
 - [An opening at 200,000 operations a second](opening-roofline.md)
 - [A restart of all replicas, and a region's return, at the peak](restart-under-load.md)
@@ -29,6 +30,7 @@ An entry describes the code of its own time, and a later one can replace its des
 - [Batches from the socket to the gateway](client-loops.md)
 - [CPU time at the design rate](design-rate-cpu.md)
 - [Figures after grants, conditional commit, admission and paging](figures-after-grants-and-conditional-commit.md)
+- [Figures after the speed changes](figures-after-the-speed-changes.md)
 - [Figures of 0.1.0](figures-of-0-1-0.md)
 - [Figures of the grown system](figures-of-the-grown-system.md)
 - [Measuring SOFAJRaft and etcd fairly](peer-baselines.md)
@@ -626,6 +628,8 @@ Bugs:
 
 ## Reviews and independent tests
 
+- [Independent test of the speed changes](independent-test-of-the-speed-changes.md)
+- [Review of the last losses and of the replaced tests](review-of-the-last-losses-and-replaced-tests.md)
 - [A model's review as a user](user-review.md)
 - [Design review](design-review.md)
 - [Independent check of 0.1.0](independent-check-of-0-1-0.md)

@@ -33,6 +33,9 @@ The bounds are half of [those at a million](surge.md#roofline), and [the codec's
 
 The typical write waits for the network, and for about 9 ms in batches. The slow runs are those with steal time. The times at which each replica reached a state were not traced here.
 
+[The whole workload](figures-after-the-speed-changes.md#500000-a-second) then took **29.2 CPU s per million against 33.4** for 0.1.0, so the target is missed.
+On an idle machine, 0.1.0 had no unknown outcome either.
+
 ## Serving and shedding
 Shedding is not expensive by itself. In runs that shed load, the replicas took 12.1 to 12.2 cores, as in those that did not; the figure rises because it is divided by the *answered* operations.
 Only the snapshots grew, from 0.36 to between 0.7 and 1.1 cores, as sessions keep the results of unanswered writes.
