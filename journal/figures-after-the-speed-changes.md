@@ -56,4 +56,15 @@ One valid run of `region-return.yaml` with seed 7201, on the development machine
 Tokyo's leader returned 11 s after the start.
 
 ## A restart of all replicas
+`restart-at-peak.yaml`, on a machine that ran nothing else. All six runs are void, as the backlog made the generator 126 to 1,276 ms late. The outage counts from the processes' start, and Tokyo's gap from the kill.
+
+| Seed | Commit | Steal, % | Write outage, s | Tokyo's gap, s | Unknown of 12 million | Worst second from 10 s after the kill, s |
+|---|---|---|---|---|---|---|
+| 6301 | 1b393998 | 0.7 | 8.5 | 6.8 | 1,531,227 | Timeout |
+| | ad3c5c14 | 0.1 | 6.3 | 7.2 | 0 | 2.8 |
+| 6302 | 1b393998 | 0.2 | 7.4 | 8.4 | 1,935,361 | Timeout |
+| | ad3c5c14 | 0.1 | 5.9 | 6.8 | 0 | 3.5 |
+| 6303 | 1b393998 | 1.0 | 9.0 | 8.4 | 1,965,675 | Timeout |
+| | ad3c5c14 | 0.1 | 6.5 | 7.4 | 0 | 2.5 |
+
 `PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` passed once on the development machine with the same code, so with no unknown outcome.

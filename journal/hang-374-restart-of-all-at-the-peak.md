@@ -13,4 +13,4 @@ Writes now resume after 6 to 8 s. A machine with spare cores has no unknown outc
 **Left.** The target of 5 s, the backlog without spare cores, and clients other than Java's.
 
 **Tests.** `OutageQueueTest` and `ReplayPacingTest` fail without the fixes.
-`PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` is no longer expected to fail, and its twin for 5 s is. Both need 32 idle cores, and neither has been run on the final code. Their workload on 22 busy cores met the 10 s, but had 25,778 unknown outcomes. The planned changes have no test.
+`PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` is no longer expected to fail, and its twin for 5 s is. Both need 32 idle cores. The first [passed there](figures-after-the-speed-changes.md#a-restart-of-all-replicas), and the second has not been run. Their workload on 22 busy cores met the 10 s, but had 25,778 unknown outcomes. The planned changes have no test.
