@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param completeMillis the archive has every write that was acknowledged before this time
  * @param uptimeMillis for how long writers had run at that time, by their monotonic clocks. It
  *     never gains on real time, whatever the wall clocks show
+ * @param clockSteps of all entries so far, also of pruned ones
  * @param timelines at least one, by ascending index
  */
 record SegmentHeader(
@@ -28,6 +29,7 @@ record SegmentHeader(
     long previousEntryMillis,
     long completeMillis,
     long uptimeMillis,
+    List<ClockStep> clockSteps,
     List<Timeline> timelines) {
 
   /** The writer and the reader share these checks, so no stored header can be unreadable. */
@@ -75,6 +77,10 @@ record SegmentHeader(
     output.writeLong(previousEntryMillis);
     output.writeLong(completeMillis);
     output.writeLong(uptimeMillis);
+    output.writeInt(clockSteps.size());
+    for (ClockStep step : clockSteps) {
+      step.writeTo(output);
+    }
     output.writeInt(timelines.size());
     for (Timeline timeline : timelines) {
       timeline.writeTo(output);
@@ -90,7 +96,16 @@ record SegmentHeader(
         input.readLong(),
         input.readLong(),
         version == 1 ? 0 : input.readLong(),
+        version == 1 ? List.of() : readClockSteps(input),
         readTimelines(input));
+  }
+
+  private static List<ClockStep> readClockSteps(DataInputStream input) throws IOException {
+    List<ClockStep> steps = new ArrayList<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      steps.add(ClockStep.readFrom(input));
+    }
+    return steps;
   }
 
   private static List<Timeline> readTimelines(DataInputStream input) throws IOException {

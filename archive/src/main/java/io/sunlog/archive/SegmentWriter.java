@@ -55,6 +55,7 @@ final class SegmentWriter {
 
   // These include the records that no segment has yet.
   private List<Timeline> timelines = List.of();
+  private List<ClockStep> clockSteps = List.of();
   private long lastIndex;
   private long lastEntryMillis;
   private @Nullable AppliedEntry lastRecord;
@@ -179,6 +180,7 @@ final class SegmentWriter {
       adoptOrigin(unverifiedOrigin, entry);
     }
     if (index == lastIndex) {
+      lastRecord = record;
       return;
     }
     if (!padded) {
@@ -195,6 +197,9 @@ final class SegmentWriter {
       startTimeline(entry, isRecovery);
     }
     BackupFormat.writeRecord(recordOutput, record);
+    if (lastRecord != null) {
+      clockSteps = ClockStep.addStep(clockSteps, lastRecord.entry(), entry);
+    }
     lastIndex = index;
     lastEntryMillis = Math.max(lastEntryMillis, entry.getWallTimeMillis());
     lastRecord = record;
@@ -253,6 +258,7 @@ final class SegmentWriter {
             previous == null ? Long.MAX_VALUE : previous.getLastEntryMillis(),
             completeMillis,
             completeUptimeMillis,
+            clockSteps,
             listCurrentTimelines());
     byte[] object =
         ObjectCodec.encodeObject(
@@ -346,6 +352,7 @@ final class SegmentWriter {
   private void resumeAfter(SegmentHeader header) {
     origin = header.origin();
     timelines = header.timelines();
+    clockSteps = header.clockSteps();
     lastIndex = header.getLastIndex();
     lastEntryMillis = header.getLastEntryMillis();
     lastRecord = null;

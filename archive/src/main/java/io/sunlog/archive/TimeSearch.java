@@ -54,6 +54,7 @@ final class TimeSearch {
   long findIndex() throws IOException {
     long index = searchIndex();
     if (index != NO_INDEX) {
+      verifyOnlyOccurrence(index);
       return index;
     }
     // The clocks of the listed times can differ from the leader's.
@@ -92,6 +93,22 @@ final class TimeSearch {
       throw createClockError(index, "behind");
     }
     return later == null ? index : includeMovedEntries(index, later);
+  }
+
+  /** Throws if a credible clock may have shown {@link #time} before the one of {@code index}. */
+  private void verifyOnlyOccurrence(long index) throws IOException {
+    for (ClockStep step : header.clockSteps()) {
+      if (step.containsTime(timeMillis) && step.index() < index) {
+        LogEntry previous = findEntry(step.index());
+        if (previous == null
+            || previous.getIndex() != step.index()
+            || agreesWithOwnCheckpoint(previous)) {
+          throw new ArchiveException(
+              "%s cannot restore the time %s: the clocks stepped back, and may have shown it twice; name an index to restore"
+                  .formatted(archive.store().getLocation(""), time));
+        }
+      }
+    }
   }
 
   /** Sets {@link #next}, and returns false if the archive starts after {@link #time}. */
@@ -221,7 +238,7 @@ final class TimeSearch {
     return anchor == null ? 0 : extrapolateMillis(anchor, entry);
   }
 
-  private static long extrapolateMillis(LogEntry start, LogEntry entry) {
+  static long extrapolateMillis(LogEntry start, LogEntry entry) {
     return start.getWallTimeMillis() + entry.getLogTimeMillis() - start.getLogTimeMillis();
   }
 

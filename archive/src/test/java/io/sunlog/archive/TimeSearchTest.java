@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -106,7 +108,6 @@ final class TimeSearchTest {
    * The clocks show this time twice, and no entry lies between its first occurrence and the step.
    */
   @Test
-  @ExpectedToFail(value = "WRONG-479", withExceptions = AssertionError.class)
   void timeJustBeforeAllClocksStepBackForGoodIsExactOrRefused() throws Exception {
     appendCommands(4, true);
     Map<Instant, Long> indexes = appendCommands(1, true);
@@ -115,6 +116,49 @@ final class TimeSearchTest {
     appendCommands(30, true);
 
     verifyIndexesOrRefusals(indexes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeInAnIdlePeriodBeforeAStepIsRefusedAcrossWriterRestarts(boolean writerRuns)
+      throws Exception {
+    appendCommands(4, true);
+    Map<Instant, Long> earlier = appendCommands(1, true);
+    Instant time = Instant.ofEpochMilli(cluster.nowMillis + 60_000);
+    cluster.advanceTime(Duration.ofMinutes(2));
+    run.restartWriter();
+    setErrors(-300_000, true);
+    appendCommands(30, writerRuns);
+    run.restartWriter();
+    appendCommands(40, true);
+
+    verifyIndexesOrRefusals(earlier);
+    assertThatThrownBy(() -> run.openReader().findIndex(time))
+        .hasMessageContaining("may have shown it twice");
+    // A time that only the new clock showed.
+    long index = appendCommands(1, true).values().iterator().next();
+    Instant laterTime = Instant.ofEpochMilli(cluster.nowMillis - 300_000 + 500);
+    appendCommands(1, true);
+    assertThat(run.openReader().findIndex(laterTime)).isEqualTo(index);
+  }
+
+  @Test
+  void everyStepBeyondTheMaximumCountStillRefusesItsTime() throws Exception {
+    List<Instant> times = new ArrayList<>();
+    for (int step = 1; step <= ClockStep.MAX_COUNT + 3; step++) {
+      appendCommands(8, true);
+      times.add(Instant.ofEpochMilli(cluster.nowMillis + cluster.leaderErrorMillis + 500));
+      cluster.advanceTime(Duration.ofSeconds(1));
+      setErrors(-20_000L * step, true);
+    }
+    appendCommands(8, true);
+
+    ArchiveReader reader = run.openReader();
+    assertThat(reader.getHeader().clockSteps()).hasSize(ClockStep.MAX_COUNT);
+    for (Instant time : times) {
+      assertThatThrownBy(() -> reader.findIndex(time))
+          .hasMessageContaining("cannot restore the time");
+    }
   }
 
   /** The archive is the same if all clocks were fast, and then corrected. */
