@@ -33,20 +33,34 @@ The checkpoints then step back, and the search took that for a correction of fas
 |---|---|
 | The writer never lets a checkpoint step back | After all clocks were a year ahead for two sales, the checkpoints would stay there. Rejected by reasoning |
 | Refuse whenever a checkpoint that agreed is followed by a lower one | Built. It refused the time just before all clocks jumped a year ahead, which `timesBeforeAndAfterAWrongLeaderClockAreExact` showed. An entry that jumped ahead of log time is now exempt |
-| Link the headers of all steps, and refuse every time that the clocks showed twice | It needs a field in each header, and covers only as long a period as the step. All later times are off by the same amount. Not built |
+| Link the headers of all steps, and refuse every time that the clocks showed twice | It needs a field in each header, and covers only as long a period as the step. All later times are off by the same amount. Not built at first; see below |
+
+## A time between the last entry and the step
+
+A [review](review-of-the-last-losses-and-replaced-tests.md) showed that one more case could be refused. If the time lies after the last entry before the step, no entry marks its first occurrence. The search went straight to the second: index 27 instead of 13, after a step of 100 s.
+
+The writer now compares each entry's wall time with its predecessor's plus the log time between them. A shortfall of over 5 s is a `ClockStep`, which every later header repeats. A time within a step's range is refused if the search ends after the step, unless a checkpoint contradicted the former clock.
+
+| Option | Result |
+|---|---|
+| Only the reader looks back | It must scan as far back as the longest idle period, which it does not know |
+| Take the steps from the checkpoints | It misses a step while the writer is down. Clocks that were a year ahead in an idle minute would refuse a year of times |
+| Link the headers of the steps | A pruned or damaged segment ends the chain |
+| **A list in each header, from the entries** | Chosen. It costs 4 bytes, and 24 for each step. Beyond 32 steps the two nearest merge, which only refuses more |
+
+Archive format 2 was unreleased, so it changed in place.
 
 ## What remains, and why no fix is possible
 
-If all clocks step back and stay wrong for as long as the step, a time after the last entry before the step goes by the new clock, and can restore later sales.
+If all clocks step back and stay wrong for as long as the step, a time that only the new clock showed goes by that clock, and can restore later sales. The review agrees. Log time omits outages, so a time within an outage during which the clocks step is such a time too.
 A run in which all clocks were fast from the start, and are then corrected, writes the same archive, and there the new clock is right. Log time and the writer's monotonic clock show the step, but not which side of it is true. Refusing every later time would end `--to-time` at the first correction.
 
-In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. The new rules apply to them, but have no test with them.
+In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. They have no list of steps. The other rules apply to them, but have no test with them.
 If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused.
-
-A [review](review-of-the-last-losses-and-replaced-tests.md) disagrees in part: a time that the clocks showed twice could still be refused.
 
 ## Tests
 
 In `TimeSearchTest`: `timesAreExactIfAClockOfTheCheckpointsStepsBackWithTheLeaders` for the writer's rule. `timeBeforeAllClocksStepBackRestoresNoLaterEntry` was the expected failure, and `timesWhileAllClocksWereBrieflySlowAreExact` and `timeBeforeAllClocksStepBackForGoodIsExactOrRefused` cover the two rows.
+`timeJustBeforeAllClocksStepBackForGoodIsExactOrRefused` was expected to fail until the list of steps. `timeInAnIdlePeriodBeforeAStepIsRefusedAcrossWriterRestarts` and `everyStepBeyondTheMaximumCountStillRefusesItsTime` cover the list.
 
 `timeLongAfterAllClocksStepBackRestoresNoLaterEntry` shows what remains, and is expected to fail.
