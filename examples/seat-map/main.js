@@ -9,6 +9,8 @@ const RETRY_DELAY_MS = 1000;
 /** A heartbeat is due after 2 s. */
 const LIVE_TIMEOUT_MS = 3000;
 const STATUS_INTERVAL_MS = 250;
+/** A cancellation changes no seat, so the stream does not carry it. */
+const EVENT_READ_INTERVAL_MS = 30_000;
 
 const query = new URLSearchParams(location.search);
 const eventId = query.get("event");
@@ -23,6 +25,7 @@ let drawnIndex = 0;
 let confirmedTimeMs = 0;
 /** The time of the present stream's last message, or 0. */
 let messageTimeMs = 0;
+let eventReadTimeMs = 0;
 /** The status while no seats are drawn. */
 let emptyStatus = ["reconnecting", "Connecting"];
 
@@ -56,9 +59,22 @@ async function readSections(parameters) {
   return sections;
 }
 
+function showTitle(isCancelled) {
+  document.title = document.getElementById("title").textContent = isCancelled ? `${eventId} (cancelled)` : eventId;
+}
+
+async function refreshTitle() {
+  const { cancelled } = await cluster.readJson(eventPath, { ...STALE_READ, sections: false });
+  eventReadTimeMs = Date.now();
+  showTitle(cancelled);
+}
+
 async function followSeats() {
   for await (const { event, id, data } of cluster.streamSeats(eventPath, lastEventId)) {
     const arrivalTimeMs = Date.now();
+    if (event === "snapshot" || arrivalTimeMs - eventReadTimeMs > EVENT_READ_INTERVAL_MS) {
+      await refreshTitle();
+    }
     if (event === "snapshot") {
       // It can be of a new event with this id, which has other sections and as many seats.
       view.setSections(await readSections({}));
@@ -78,6 +94,7 @@ async function followSeats() {
 /** Without a leader there is no stream, but a replica still has the seats. */
 async function showStaleSeats() {
   const startTimeMs = Date.now();
+  await refreshTitle();
   const sections = await readSections(STALE_READ);
   const seatCount = sections.reduce((sum, section) => sum + section.seats, 0);
   const ranges = [];
@@ -103,7 +120,7 @@ function ignoreRefusal(failure) {
 }
 
 async function watchEvent() {
-  document.title = document.getElementById("title").textContent = eventId;
+  showTitle(false);
   updateStatus();
   const statusTimer = setInterval(updateStatus, STATUS_INTERVAL_MS);
   for (let wasLive = false; ; ) {
@@ -120,6 +137,7 @@ async function watchEvent() {
         return;
       } else if (failure instanceof Refusal && failure.outcome === "rejected") {
         view.setSections([]);
+        showTitle(false);
         lastEventId = "";
         drawnIndex = failure.index ?? drawnIndex;
         emptyStatus = ["absent", "The event does not exist"];

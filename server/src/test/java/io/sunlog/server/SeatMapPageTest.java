@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens {@code examples/seat-map} in Chromium, from another origin than the replicas'. */
 @Timeout(180)
@@ -119,13 +118,21 @@ class SeatMapPageTest extends BrowserFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-390", withExceptions = AssertionError.class)
   void showsThatTheEventIsCancelled() throws Exception {
     cluster.sendWrite(0, EVENT_PATH + "/cancel", "'first_unanswered_sequence':0");
     browser.navigate().refresh();
     waitUntil(() -> assertThat(readText("#status")).doesNotStartWith("Connecting"));
 
     assertThat(readText("body")).containsIgnoringCase("cancelled");
+  }
+
+  @Test
+  void openPageShowsALaterCancellation() throws Exception {
+    waitUntil(() -> assertThat(readText("#status")).startsWith("Live"));
+    cluster.sendWrite(0, EVENT_PATH + "/cancel", "'first_unanswered_sequence':0");
+    browser.executeScript("const getTime = Date.now; Date.now = () => getTime() + 60_000;");
+
+    waitUntil(() -> assertThat(readText("#title")).contains("cancelled"));
   }
 
   /** WRONG-332. The index stands for the whole body, with its staleness and clock token. */
