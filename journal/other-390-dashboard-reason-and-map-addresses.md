@@ -12,6 +12,9 @@ Found by an independent tester in Chromium (a model).
 
 The banner of a replica that does not answer began with the browser's error. It now says what failed, and has that text in parentheses.
 
-Open, each with a test that is expected to fail: the map shows no cancellation, which the stream does not carry. The dashboard can advise about links for half a second after a kill, and shows the quorum as it alternates between equally near followers.
+The map showed no cancellation, which the stream does not carry. It now reads the event without its sections, as a stale read, with each snapshot and every 30 s: 3,300 reads a second for 100,000 maps. A field in the stream would show it at once, but is a new feature of the API.
+`SeatMapPageTest.showsThatTheEventIsCancelled` and `openPageShowsALaterCancellation` test it.
+
+Open, each with a test that is expected to fail: The dashboard can advise about links for half a second after a kill, and shows the quorum as it alternates between equally near followers.
 
 **Tests.** `DashboardTest.reasonOfAMoveNamesTheDemandAtTheNewLeader`, `DashboardTest.pageFollowsTheClusterFromItsStartToItsEnd` and `SeatMapPageTest.skipsAWrongPathAndAcceptsAnAddressAsAnAddressBarShowsIt`.

@@ -4,13 +4,20 @@ A reviewer (a model) found these by comparing the manual's pages. The OpenAPI do
 
 ## What remains
 
-In these, the stronger text stays although the system does not keep it:
+Here the stronger text stays although the system does not keep it:
 
 - Operations outside the memory budget's list are said to keep working. But a transaction is checked against the working set's budget before any write runs, whatever its writes are, so one of only refunds can be `memory_budget_exceeded`.
-- Only three copied replicas are said to need all nine. Without a leader, one copy needs all its peers.
-- A hold is said not to expire within `expires_in_s`. That can be too high after a machine's pause.
-- Ids are said never to be reused, and to stay through a recovery. Those of two restores can overlap, and a recovery raises those of an earlier release's uncertain entries.
+
+## Where the system cannot keep the stronger text
+
+These three passages now say what the manual's other pages already did. No behaviour changed. An earlier independent review had found each of the limits sound.
+
+| The stronger text | Why no system keeps it |
+|---|---|
+| Only three copied replicas need all nine | One copy matters only if two other replicas are down. It may be of any age, and those two may be the other holders of a commit. Six replicas then have their data, and a vote could lose the sale. `CopiedDirectoryTest.copyDoesNotVoteHoweverLongTheHoldersAreDown` tests the safe behaviour |
+| A hold never expires within `expires_in_s` | A replica whose machine was paused with its clocks stopped cannot see the pause until a peer answers |
+| Ids are never reused, and stay through a recovery | Two restores of the same data do not know of each other, so only chance separates their ids. An entry of a release before 0.1.0 does not carry its original index, from which its ids would have to be derived |
 
 ## Test
 
-`BudgetOvershootTest.transactionOfRefundsCommitsAtTheBudget` is expected to fail. The other three are from reading, and have no test.
+`BudgetOvershootTest.transactionOfRefundsCommitsAtTheBudget` is expected to fail.
