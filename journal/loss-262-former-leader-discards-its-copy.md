@@ -62,3 +62,36 @@ A query that was passed to a client loop keeps its state after an install, and c
 If only the former leader cannot reach some peer when the holders are replaced, the others declare the indexes absent until that link returns.
 
 **Tests.** In `FormerLeaderFeedTest`, `leaderKeepsItsCopyAlthoughWritesNeedIt` was the expected failure, and the two `unconfirmedCopy...` tests cover a restart and the rule. `DelegatedReadInstallTest` covers the query.
+
+## The records before the install
+
+The replaced state was the wrong place. It is free only after the install has discarded the entries, so a crash in between lost them. Queries could still read it. And [a tester](independent-test-of-the-speed-changes.md) (a model) saw that a cold query's reservation could evict from it while the snapshot thread applied entries.
+All three have one cause, and the handover was removed, with its count of unfinished queries.
+
+`OwnTailSaver` now runs between the end of the transfer and the install:
+
+1. The replica saves a snapshot of its own applied state.
+2. The snapshot thread opens a second instance from it, executes the undecided entries, syncs their records, and discards the instance. That takes the heap that the installed state gets next.
+3. Only then does the install start.
+
+| Option | Result |
+|---|---|
+| Keep the old snapshot and the entries after the install, and execute them at the next start | A second format on disk, and the queries remain. Rejected by reasoning |
+| Execute on the live state, between the verification of the transfer and its publication | The replica has no state meanwhile, and must wait for a stalled query or fence it under the hot path's locks. Rejected by reasoning |
+| Open the latest existing snapshot, and replay the log after it | Up to 2 s of execution, and storage must read entries that the cache has dropped. Rejected by reasoning |
+| A new snapshot and a second instance, once | The live state had the event in memory, but the second instance must read it. Damage in its stored bytes would lose a record that survived before |
+| **The same, and once more after a failed read** | Chosen. The first instance hears of the damage, and its next snapshot rewrites what is resident |
+
+**Cost.** Such an install starts later, by one incremental snapshot, one opening of it and the entries' execution. Writes may be waiting for it. Other installs are unchanged.
+
+**What remains is impossible.** The event is damaged on the former leader's disk and is not in its memory, and both other holders lose their disks.
+A record has its command's result, which depends on the event as it was before the command. Two runs can differ only in the damaged bytes, such as a seat that is free or held, and in later writes that only the lost disks recorded and that undo the difference.
+Every remaining disk is then equal, and the results differ. So no replica can compute the record. That takes damage to all three holders' disks. The commands themselves stay in the `discarded` file.
+
+**Tests.** In `FormerLeaderFeedTest`:
+
+- `leaderKeepsItsCopyIfItCrashesJustAfterTheInstall` was the expected failure. `...IfItLosesPowerDuringTheInstall` has three points; 20 points, every fourth disk operation, passed once.
+- `undecidedEntriesDoNotExecuteOnTheReplacedState` covers the two owners, and `...IfTheResidentEventIsDamagedOnItsDisk` the second attempt.
+- `recordIsAbsentIfTheEvictedEventIsDamagedOnTheLastHoldersDisk` has the safe behaviour of the impossible case, and `...IfTheEvictedEventIsDamagedOnItsDisk` is expected to fail.
+
+`FormerLeaderQueryTest` stalls a query on a client loop throughout. It replaces `DelegatedReadInstallTest.replacedStateTakesUncommittedEntriesOnlyAfterItsQueries`, which asserted that the records are dropped in that case.

@@ -39,7 +39,6 @@ import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.FeedDemand;
 import io.sunlog.core.model.log.IdleLogTime;
-import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
@@ -77,6 +76,7 @@ import io.sunlog.core.transfer.Downloader;
 import io.sunlog.core.transfer.FeedHistory;
 import io.sunlog.core.transfer.LogTailExchange;
 import io.sunlog.core.transfer.OwnTailComparison;
+import io.sunlog.core.transfer.OwnTailSaver;
 import io.sunlog.core.transfer.SnapshotOfferGate;
 import io.sunlog.core.transfer.SnapshotReceiver;
 import io.sunlog.core.transfer.UnitRepairer;
@@ -139,6 +139,7 @@ public final class Replica {
   private final StateLoader loader;
   private final FeedHistory feedHistory;
   private final SnapshotOfferGate offerGate;
+  private final OwnTailSaver tailSaver;
   private final VersionGuard versions;
   private final Reporter reporter;
   private final HeartbeatExchange heartbeats;
@@ -267,6 +268,7 @@ public final class Replica {
             downloader,
             uploader.getBuffers());
     var ownTail = new OwnTailComparison(context, local, follower, downloader, catchUp::isUrgent);
+    tailSaver = new OwnTailSaver(context, ownTail, applier, snapshotter, loader);
     offerGate = new SnapshotOfferGate(context, local, follower, revertDetector, ownTail, applier);
     feedHistory =
         new FeedHistory(
@@ -470,6 +472,10 @@ public final class Replica {
       case DiskEvent.UnitRepaired repaired -> unitRepairer.completeRepair(repaired);
       case DiskEvent.ChunkWritten(int sizeBytes) -> snapshotReceiver.completeChunkWrite(sizeBytes);
       case DiskEvent.HistoryEvent completed -> feedHistory.completeDiskRequest(completed);
+      case DiskEvent.UnconfirmedFeedSaved saved -> {
+        tailSaver.completeSave(saved);
+        feedHistory.addUnconfirmedIndexes(saved.indexes());
+      }
       case DiskEvent.SnapshotInstalled installed ->
           applier.runAfterQueuedWork(() -> installSnapshot(installed));
     }
@@ -636,6 +642,7 @@ public final class Replica {
     versions.publishGate();
     offerGate.flush();
     catchUp.flush();
+    snapshotReceiver.flush(tailSaver);
     gateway.collectResults();
     feedHistory.flush();
     unitRepairer.flush();
@@ -886,10 +893,9 @@ public final class Replica {
   private void installSnapshot(DiskEvent.SnapshotInstalled event) {
     AppliedState state = snapshotReceiver.completeInstall(event);
     if (state != null) {
-      IndexSet unconfirmedIndexes =
-          applier.installState(state, offerGate.listUndecidedEntries(state.getIndex()));
+      applier.installState(state);
       mutable.dropUncomparedEntries(state.getIndex());
-      feedHistory.skipThrough(event.snapshot().position().index(), unconfirmedIndexes);
+      feedHistory.skipThrough(event.snapshot().position().index());
       snapshotter.completeInstall(event.snapshot(), state.equals(applier.getState()));
       gateway.handleSnapshotInstall();
     }

@@ -195,6 +195,7 @@ public final class TrainingCluster {
         replicas.get(replica),
         this::readClocks,
         immediateDeliveries::addLast,
+        immediateDeliveries::addLast,
         immediateDeliveries::addLast);
   }
 

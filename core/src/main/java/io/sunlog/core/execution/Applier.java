@@ -9,14 +9,11 @@ import io.sunlog.core.execution.machine.ColdQueries;
 import io.sunlog.core.execution.machine.ExecutionState;
 import io.sunlog.core.execution.machine.ExecutionTimer;
 import io.sunlog.core.execution.machine.KindCost;
-import io.sunlog.core.execution.machine.LogReplay;
 import io.sunlog.core.execution.machine.OperatorState;
 import io.sunlog.core.execution.machine.StateExecutor;
 import io.sunlog.core.execution.machine.StateImage;
-import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.FeedRecord;
-import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.LogPrefix;
@@ -39,7 +36,6 @@ import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.Snapshot;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.Timetable;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +65,7 @@ public final class Applier {
    * record ends, and execution is suspended until the feed has room. Replicas exchange whole
    * records, so all must use the same value.
    */
-  private static final int MAX_RESULT_BYTES = 8 << 20;
+  public static final int MAX_RESULT_BYTES = 8 << 20;
 
   /** Connects the applier with the rest of the replica, on the protocol thread. */
   public interface Listener {
@@ -294,6 +290,11 @@ public final class Applier {
     return isBlockedByDamage() && disk.isStalled() ? state.getIndex() : log.getCommitIndex();
   }
 
+  /** Returns false if damage, or a state that its peers have yet to confirm, prevents it. */
+  public boolean mayApplyThrough(long index) {
+    return unconfirmedLimit == Long.MAX_VALUE && getApplicableIndex() >= index;
+  }
+
   public OperatorState getOperatorState() {
     return operatorState;
   }
@@ -483,12 +484,8 @@ public final class Applier {
    * Replaces the state with that of a snapshot, unless that would move it backwards. Call it
    * through {@link #runAfterQueuedWork}, which bounds the queued entries' results. Work that is
    * blocked by damage continues on the new state, without the entries that the snapshot covers.
-   *
-   * @param undecided the next uncommitted entries, which the snapshot may cover
-   * @return the indexes among them whose records {@link DiskRequest.SaveUnconfirmedFeed} keeps
    */
-  public IndexSet installState(AppliedState installed, List<LogEntry> undecided) {
-    IndexSet unconfirmedIndexes = IndexSet.EMPTY;
+  public void installState(AppliedState installed) {
     boolean blocked = isBlockedByDamage();
     if (!blocked) {
       finishQueuedWork();
@@ -502,7 +499,6 @@ public final class Applier {
         loads.cancelEntryLoad();
       } else {
         queue.addTask(_ -> executor.installState(installed.getExecutionState(), prefix));
-        unconfirmedIndexes = saveUnconfirmedRecords(undecided);
       }
       writer.acceptSnapshot(prefix);
       state = installed;
@@ -514,33 +510,6 @@ public final class Applier {
       timetable = state.getExecutionState().getTimetable();
       setOperatorState(state.getExecutionState().getOperatorState());
     }
-    return unconfirmedIndexes;
-  }
-
-  /**
-   * Hands the replaced state to storage, which executes the uncommitted {@code entries} on it.
-   * Returns their indexes, or none if the state is not ready for them, or a query still reads it.
-   */
-  private IndexSet saveUnconfirmedRecords(List<LogEntry> entries) {
-    if (entries.isEmpty() || unconfirmedLimit != Long.MAX_VALUE) {
-      return IndexSet.EMPTY;
-    }
-    // This ends the executor's use of the replaced state.
-    finishQueuedWork();
-    if (entries.getFirst().getPreviousIndex() != state.getIndex() || queries.hasUnfinishedTasks()) {
-      return IndexSet.EMPTY;
-    }
-    LogReplay replay = new LogReplay(state, entries, MAX_RESULT_BYTES);
-    context.submitDiskRequest(
-        new DiskRequest.SaveUnconfirmedFeed(
-            () -> {
-              try {
-                return replay.applyNext();
-              } catch (UncheckedIOException _) {
-                return null; // Nothing repairs a damaged unit of a replaced state.
-              }
-            }));
-    return IndexSet.ofRange(state.getIndex() + 1, entries.getLast().getLastIndex());
   }
 
   /** Queues {@code task}, which gets the state that is current when it runs. */

@@ -81,7 +81,6 @@ public final class QueryScheduler {
   private final Consumer<ColdQueries> loader;
   private final ReplicaContext.Stopwatch sinceDelay;
   private int queuedQueryCount;
-  private int unfinishedTaskCount;
   private boolean blocked;
 
   QueryScheduler(
@@ -102,13 +101,6 @@ public final class QueryScheduler {
 
   public boolean hasCapacity() {
     return !blocked && queuedQueryCount < MAX_QUEUED_QUERY_COUNT;
-  }
-
-  /**
-   * Returns whether a task is queued, or has passed its queries to a thread that still runs them.
-   */
-  boolean hasUnfinishedTasks() {
-    return unfinishedTaskCount > 0;
   }
 
   void setBlocked(boolean blocked) {
@@ -154,7 +146,6 @@ public final class QueryScheduler {
             logTimeBound.getAsLong(),
             test,
             () -> {
-              unfinishedTaskCount--;
               // The context's time stands still during a task on the protocol thread.
               recordDelay(
                   test != null && test.hasTimedOut()
@@ -163,7 +154,6 @@ public final class QueryScheduler {
               callback.run();
             });
     queuedQueryCount += queries.batch().getCount();
-    unfinishedTaskCount++;
     queue.addTask(new ReadTask(permit));
   }
 

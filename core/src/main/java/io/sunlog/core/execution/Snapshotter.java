@@ -64,6 +64,7 @@ public final class Snapshotter {
   private long capturedAppliedBytes;
   private long capturedExecutionNanos;
   private boolean saving;
+  private boolean forced;
   private long nextSnapshotBytes;
   private long nextSnapshotLoadBytes;
   private long requestedIndex;
@@ -109,6 +110,17 @@ public final class Snapshotter {
     return requestedIndex > (checkpoints.isEmpty() ? 0 : checkpoints.getLast().getIndex());
   }
 
+  /** Makes a snapshot due, even if the latest one has the applied index. */
+  public void forceSnapshot() {
+    forced = true;
+    context.requestFlushBy(context.getNowNanos());
+  }
+
+  /** Returns whether a snapshot has been forced or captured, and is not durable yet. */
+  public boolean isSavePending() {
+    return forced || saving;
+  }
+
   /** Returns whether the latest snapshot is far smaller than the log from {@code index} to it. */
   public boolean isSmallerThanLogAfter(long index) {
     SnapshotDescriptor snapshot = getLatestSnapshot();
@@ -119,8 +131,9 @@ public final class Snapshotter {
 
   /** Captures or saves a snapshot if one is due. The caller has just applied entries. */
   public void saveSnapshotIfDue() {
-    if (!saving && isSnapshotDue()) {
+    if (!saving && (forced || isSnapshotDue())) {
       saving = true;
+      forced = false;
       applier.captureSnapshot(
           snapshot -> {
             captured =

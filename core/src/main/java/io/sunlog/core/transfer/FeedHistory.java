@@ -163,7 +163,7 @@ public final class FeedHistory {
     long lastIndex = Math.max(installedIndex, coverage.lastIndex());
     IndexSet lastCopies =
         findLastCopies(lastIndex)
-            .withIndexes(unconfirmed.findCandidates())
+            .withIndexes(unconfirmed.findCandidates(lastIndex))
             .withoutIndexes(coverage.absent());
     return lastIndex == coverage.lastIndex() && lastCopies.isEmpty()
         ? coverage
@@ -184,12 +184,13 @@ public final class FeedHistory {
     return restoringCopies;
   }
 
-  /**
-   * Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. {@code
-   * unconfirmedIndexes} are those of the install's {@link DiskRequest.SaveUnconfirmedFeed}.
-   */
-  public void skipThrough(long snapshotIndex, IndexSet unconfirmedIndexes) {
-    unconfirmed.addIndexes(unconfirmedIndexes);
+  /** Takes the indexes that a {@link DiskRequest.SaveUnconfirmedFeed} has stored. */
+  public void addUnconfirmedIndexes(IndexSet indexes) {
+    unconfirmed.addIndexes(indexes);
+  }
+
+  /** Continues the feed after {@code snapshotIndex}, the index of an installed snapshot. */
+  public void skipThrough(long snapshotIndex) {
     installedIndex = Math.max(installedIndex, snapshotIndex);
     context.submitDiskRequest(new DiskRequest.SkipFeed(snapshotIndex));
     termEndFetcher.startFetch();
@@ -347,7 +348,7 @@ public final class FeedHistory {
                 coverage, sinceDisconnection.hasElapsed(Timeouts.FAILURE_TIMEOUT_NANOS))
             .withoutIndexes(
                 detachedIndexes
-                    .withIndexes(unconfirmed.findCandidates())
+                    .withIndexes(unconfirmed.findCandidates(coverage.lastIndex()))
                     .intersectWith(coverage.getMissing()));
     if (!absent.equals(coverage.absent())) {
       savingAbsentIndexes = true;

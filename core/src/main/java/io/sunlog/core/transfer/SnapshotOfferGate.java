@@ -2,7 +2,6 @@ package io.sunlog.core.transfer;
 
 import io.sunlog.core.consensus.replication.Follower;
 import io.sunlog.core.execution.Applier;
-import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.ReplicaSets;
@@ -88,11 +87,6 @@ public final class SnapshotOfferGate {
         handler.run();
       }
     }
-  }
-
-  /** See {@link OwnTailComparison#listUndecidedEntries}. */
-  public List<LogEntry> listUndecidedEntries(long snapshotIndex) {
-    return ownTail.listUndecidedEntries(snapshotIndex);
   }
 
   /** Heartbeat replies report the end of the log's last term only. */

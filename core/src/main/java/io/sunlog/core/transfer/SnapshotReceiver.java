@@ -53,6 +53,10 @@ public final class SnapshotReceiver {
   private final StateLoader loader;
   private final Downloader downloader;
   private @Nullable Transfer transfer;
+
+  /** The received snapshot whose install waits for the {@link OwnTailSaver}. */
+  private TransferObject.@Nullable SnapshotFile received;
+
   private boolean installing;
   private long unwrittenBytes;
 
@@ -135,7 +139,7 @@ public final class SnapshotReceiver {
     }
 
     if (current.file.isComplete()) {
-      startInstall(current.offer.snapshot(), current.offer.lastEntryDigest());
+      received = current.offer;
       installing = true;
       cancelTransfer();
     } else if (current.resumption == null && current.file.getNextOffset() > 0) {
@@ -146,6 +150,14 @@ public final class SnapshotReceiver {
       }
     }
     return writtenBytes;
+  }
+
+  /** Starts the install of a received snapshot, once {@code tailSaver} allows that. */
+  public void flush(OwnTailSaver tailSaver) {
+    if (received != null && tailSaver.advanceSave(received.snapshot().position().index())) {
+      startInstall(received.snapshot(), received.lastEntryDigest());
+      received = null;
+    }
   }
 
   public void completeChunkWrite(int sizeBytes) {

@@ -30,14 +30,15 @@ final class UnconfirmedRecords {
   }
 
   /**
-   * Returns the indexes that will be confirmed unless a peer turns out to store them. Heartbeats
-   * must report these as stored before the last peer passes them, or they would become absent.
+   * Returns the indexes through {@code maxIndex} that will be confirmed unless a peer turns out to
+   * store them. Heartbeats must report these as stored before the last peer passes them, or they
+   * would become absent.
    */
-  IndexSet findCandidates() {
+  IndexSet findCandidates(long maxIndex) {
     if (indexes.isEmpty() || !peers.areAllConnected()) {
       return confirmingIndexes;
     }
-    IndexSet candidates = indexes;
+    IndexSet candidates = indexes.intersectWith(IndexSet.ofRange(1, maxIndex));
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (peer != context.getSelf()) {
         FeedCoverage feed = peers.getFeed(peer);
@@ -65,7 +66,7 @@ final class UnconfirmedRecords {
         passedIndex = Math.min(passedIndex, peers.getFeed(peer).lastIndex());
       }
     }
-    confirmingIndexes = findCandidates().intersectWith(IndexSet.ofRange(1, passedIndex));
+    confirmingIndexes = findCandidates(passedIndex);
     if (!confirmingIndexes.isEmpty()) {
       context.submitDiskRequest(new DiskRequest.ConfirmFeed(confirmingIndexes));
     }

@@ -67,7 +67,7 @@ class ResultBacklogTest {
     applier.applyCommitted();
     commitBatch(fixture, COMMAND_COUNT);
 
-    applier.runAfterQueuedWork(() -> applier.installState(source.applier().getState(), List.of()));
+    applier.runAfterQueuedWork(() -> applier.installState(source.applier().getState()));
     executeWithinBacklog(fixture);
 
     assertThat(executedIndexes).hasSize(COMMAND_COUNT);

@@ -3,13 +3,10 @@ package io.sunlog.core.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.execution.ManualExecutor;
-import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.read.ReadFixture.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DelegatedReadInstallTest {
   private final ManualExecutor executor = new ManualExecutor();
@@ -28,36 +25,11 @@ class DelegatedReadInstallTest {
     runUntilIdle(gateway);
     assertThat(delegatedTasks).hasSize(1);
 
-    gateway.applier.installState(source.applier.getState(), List.of());
+    gateway.applier.installState(source.applier.getState());
     runUntilIdle(gateway);
     delegatedTasks.forEach(Runnable::run);
 
     assertThat(gateway.answers).containsExactly(new Answer(1, 1, 1, 1));
-  }
-
-  /** LOSS-262. The query would see the effect of the uncommitted entry. */
-  @ParameterizedTest(name = "query finished: {0}")
-  @ValueSource(booleans = {false, true})
-  void replacedStateTakesUncommittedEntriesOnlyAfterItsQueries(boolean queryFinished) {
-    ReadFixture source = new ReadFixture(new ScopedCounters(), executor);
-    source.appendCommands(1, 1);
-    source.log.commitThrough(1);
-    runUntilIdle(source);
-    ReadFixture gateway = new ReadFixture(new ScopedCounters(), executor);
-    gateway.appendCommands(1, 1);
-    List<Runnable> delegatedTasks = new ArrayList<>();
-    gateway.reads.executeAfterConflicts(
-        gateway.createReads(delegatedTasks::add, 2), gateway.log.getLastPosition());
-    runUntilIdle(gateway);
-    assertThat(delegatedTasks).hasSize(1);
-    if (queryFinished) {
-      delegatedTasks.forEach(Runnable::run);
-    }
-
-    IndexSet unconfirmedIndexes =
-        gateway.applier.installState(source.applier.getState(), List.of(gateway.log.getEntry(1)));
-
-    assertThat(unconfirmedIndexes.containsIndex(1)).isEqualTo(queryFinished);
   }
 
   private void runUntilIdle(ReadFixture fixture) {

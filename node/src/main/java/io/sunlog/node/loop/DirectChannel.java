@@ -18,21 +18,24 @@ public final class DirectChannel implements ChannelHost {
   private final Replica replica;
   private final Supplier<ClockReading> clocks;
   private final Executor taskScheduler;
+  private final Executor queryScheduler;
   private final Executor deliveryScheduler;
   private final RequestChannel channel;
 
   /**
-   * Both schedulers must defer their tasks. The replica needs a flush after each of {@code
-   * taskScheduler}.
+   * All schedulers must defer their tasks. The replica needs a flush after each of {@code
+   * taskScheduler} and {@code queryScheduler}.
    */
   public DirectChannel(
       Replica replica,
       Supplier<ClockReading> clocks,
       Executor taskScheduler,
+      Executor queryScheduler,
       Executor deliveryScheduler) {
     this.replica = replica;
     this.clocks = clocks;
     this.taskScheduler = taskScheduler;
+    this.queryScheduler = queryScheduler;
     this.deliveryScheduler = deliveryScheduler;
     channel = replica.openChannel(this);
   }
@@ -74,7 +77,7 @@ public final class DirectChannel implements ChannelHost {
 
   @Override
   public Consumer<Runnable> getQueryRunner() {
-    return taskScheduler::execute;
+    return queryScheduler::execute;
   }
 
   @Override

@@ -38,15 +38,30 @@ final class SnapshotContent {
   private final FileSystem fileSystem;
   private final SnapshotManifest manifest;
   private final Set<Long> damagedFileNumbers;
+  private final @Nullable SnapshotContent original;
   private volatile StoredBytes.@Nullable DamageListener listener;
   private volatile @Nullable IOException lastFailure;
   private volatile byte @Nullable [] layout;
 
   /** A failed read adds its file to the thread-safe {@code damagedFileNumbers}. */
   SnapshotContent(FileSystem fileSystem, SnapshotManifest manifest, Set<Long> damagedFileNumbers) {
+    this(fileSystem, manifest, damagedFileNumbers, null);
+  }
+
+  private SnapshotContent(
+      FileSystem fileSystem,
+      SnapshotManifest manifest,
+      Set<Long> damagedFileNumbers,
+      @Nullable SnapshotContent original) {
+    this.original = original;
     this.fileSystem = fileSystem;
     this.manifest = manifest;
     this.damagedFileNumbers = damagedFileNumbers;
+  }
+
+  /** Returns this content for a second state. The first one hears of its failed reads too. */
+  SnapshotContent createCopy() {
+    return new SnapshotContent(fileSystem, manifest, damagedFileNumbers, this);
   }
 
   FileSystem getFileSystem() {
@@ -87,6 +102,9 @@ final class SnapshotContent {
     StoredBytes.DamageListener present = listener;
     if (present != null) {
       present.onDamage(offset, extent.length());
+    }
+    if (original != null) {
+      original.recordFailure(offset, extent, failure);
     }
   }
 

@@ -13,6 +13,7 @@ import io.sunlog.statemachine.Snapshot;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
@@ -165,6 +166,21 @@ final class SnapshotStore implements Closeable {
       }
       throw new IOException(
           fileSystem.getPath(manifest.getName()) + " has content that cannot be restored: " + e, e);
+    }
+  }
+
+  /**
+   * Passes the available {@code snapshot} to {@code reader}, for a temporary state beside the one
+   * that uses it. Returns false if a read fails.
+   */
+  boolean readCopy(SnapshotDescriptor snapshot, SnapshotReader reader) {
+    SnapshotContent copy =
+        Objects.requireNonNull(snapshots.get(snapshot.position().index())).createCopy();
+    try (SnapshotInput input = new SnapshotInput(copy, 0, copy.getManifest().getContentBytes())) {
+      reader.readFrom(new DataInputStream(input), input::getRemainingRange);
+      return true;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
     }
   }
 

@@ -332,7 +332,7 @@ public final class Storage implements Closeable {
         case DiskRequest.LoadUnits load -> events.accept(UnitRequests.loadUnits(load));
         case DiskRequest.RepairUnit repair -> events.accept(UnitRequests.repairUnit(repair));
         case DiskRequest.SaveUnconfirmedFeed save ->
-            unconfirmedFeed.saveRecords(save.source(), feed);
+            events.accept(unconfirmedFeed.executeSave(save, snapshots, feed));
         case DiskRequest.ConfirmFeed(IndexSet indexes) ->
             events.accept(new DiskEvent.FeedConfirmed(unconfirmedFeed.confirmFiles(indexes)));
         case DiskRequest.DiscardState discard -> discard.pager().discardState();

@@ -1,5 +1,6 @@
 package io.sunlog.node.storage;
 
+import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedRecord;
 import io.sunlog.core.model.log.IndexSet;
@@ -9,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files of {@link DiskRequest.SaveUnconfirmedFeed}. Each is a feed segment that nothing reads
@@ -45,8 +44,18 @@ final class UnconfirmedFeed {
         .reduce(IndexSet.EMPTY, IndexSet::withIndexes);
   }
 
-  void saveRecords(Supplier<@Nullable FeedRecord> source, Feed feed) throws IOException {
-    FeedRecord record = source.get();
+  DiskEvent executeSave(DiskRequest.SaveUnconfirmedFeed save, SnapshotStore snapshots, Feed feed)
+      throws IOException {
+    try (DiskRequest.RecordSource source = save.source()) {
+      boolean opened = save.base() == null || snapshots.readCopy(save.base(), save.reader());
+      return new DiskEvent.UnconfirmedFeedSaved(
+          opened ? saveRecords(source, feed) : IndexSet.EMPTY);
+    }
+  }
+
+  private IndexSet saveRecords(DiskRequest.RecordSource source, Feed feed) throws IOException {
+    IndexSet saved = IndexSet.EMPTY;
+    FeedRecord record = source.computeNextRecord();
     while (record != null) {
       long firstIndex = record.entry().getFirstIndex();
       long lastIndex;
@@ -58,13 +67,15 @@ final class UnconfirmedFeed {
           FeedSegment.encodeRecord(record, output);
           file.appendBytes(output.flip());
           lastIndex = record.entry().getLastIndex();
-          record = source.get();
+          record = source.computeNextRecord();
         } while (record != null && file.getSize() < MAX_FILE_BYTES);
         String name = NAME_PREFIX + firstIndex + "-" + lastIndex;
         file.publishAs(name);
         indexesByName.put(name, new IndexSet.Range(firstIndex, lastIndex));
+        saved = saved.withIndexes(IndexSet.ofRange(firstIndex, lastIndex));
       }
     }
+    return saved;
   }
 
   /** Detaches the files that have one of {@code indexes}, and returns all indexes of those. */

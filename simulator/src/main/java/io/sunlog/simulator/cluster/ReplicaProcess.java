@@ -37,6 +37,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,7 @@ final class ReplicaProcess implements Effects {
   private Storage storage;
   private Replica replica;
   private DirectChannel channel;
+  private Consumer<Runnable> queryInterceptor = Runnable::run;
   private long pinnedFeedIndex = Long.MAX_VALUE;
   private boolean stopped;
   private boolean paused;
@@ -299,17 +301,24 @@ final class ReplicaProcess implements Effects {
   /** A batch has the requests of one instant, or of a random part of the flush delay. */
   private DirectChannel openChannel() {
     long maxDelayNanos = environment.options.maxFlushDelayNanos;
-    return new DirectChannel(
-        replica,
-        this::readClocks,
+    Executor taskScheduler =
         task ->
             scheduleAction(
                 maxDelayNanos == 0 ? 0 : environment.random.nextLong(maxDelayNanos),
                 () -> {
                   task.run();
                   requestFlush();
-                }),
+                });
+    return new DirectChannel(
+        replica,
+        this::readClocks,
+        taskScheduler,
+        task -> queryInterceptor.accept(() -> taskScheduler.execute(task)),
         delivery -> environment.scheduler.scheduleAction(0, delivery));
+  }
+
+  void interceptQueries(Consumer<Runnable> interceptor) {
+    queryInterceptor = interceptor;
   }
 
   private void checkCommitOf(Outcome outcome) {

@@ -130,6 +130,11 @@ public final class SimulatedReplica {
     getRunningProcess().evictState(/* spills= */ false);
   }
 
+  /** Passes the start of each task of queries on the clients' thread to {@code interceptor}. */
+  public void interceptQueries(Consumer<Runnable> interceptor) {
+    getRunningProcess().interceptQueries(interceptor);
+  }
+
   public FeedCoverage getFeedCoverage() {
     return getRunningProcess().getFeedCoverage();
   }

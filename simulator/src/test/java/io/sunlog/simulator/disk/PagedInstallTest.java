@@ -148,7 +148,7 @@ class PagedInstallTest {
           new DiskRequest.WriteSnapshotChunk(0, peer.storage.readChunk(snapshot, 0, 1 << 20)));
       assertThat(storage.installSnapshot(snapshot)).isTrue();
       AppliedState state = loader.takeState(snapshot);
-      applier.installState(state, List.of());
+      applier.installState(state);
       snapshotter.completeInstall(snapshot, state.equals(applier.getState()));
     }
 

@@ -1,49 +1,37 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
-import static io.sunlog.simulator.scenario.Messages.fetches;
 import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.disk.DiskRequest;
-import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
-import io.sunlog.core.model.message.TransferObject.FeedGap;
 import io.sunlog.simulator.cluster.Call;
-import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
+import io.sunlog.statemachine.Pager;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * LOSS-262. The leader, tokyo-2 and seoul-1 hold a sale. The leader loses power before it has
  * stored the commit, and the other six skip the record with a snapshot.
  */
-class FormerLeaderFeedTest extends Scenario {
-  private final SplittableRandom random = new SplittableRandom(1);
-  private long saleIndex;
-
+class FormerLeaderFeedTest extends FormerLeaderScenario {
   @BeforeEach
   void sellSeatThatOnlyThreeReplicasHold() {
-    useShortLinks();
-    builder.setSegmentBytes(4096).setLimits(FeedHistoryTest.FREQUENT_SNAPSHOTS);
-    startCluster();
-    network.dropMessages(fetches(FeedGap.class));
-    Rule lag =
-        network.dropMessages(
-            envelope ->
-                envelope.recipient() > SEOUL && envelope.message().getLane() != Lane.CONTROL);
-    compactLog(TOKYO_1);
+    Rule lag = startClusterWithThreeHolders();
     Rule acknowledgements = network.holdMessages(hasType(Message.AppendAccepted.class));
     Call order = submitOrder(TOKYO_1, SEAT);
     cluster.runFor(ofMillis(5));
@@ -138,9 +126,8 @@ class FormerLeaderFeedTest extends Scenario {
     healAndCheckHistory();
   }
 
-  /** The install has discarded the entries, and their records are not written yet. */
+  /** The install discards the entries, so their records must be durable before it. */
   @Test
-  @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
   void leaderKeepsItsCopyIfItCrashesJustAfterTheInstall() {
     killOtherHoldersAndRequireAllSeven();
     SimulatedReplica formerLeader = getReplica(TOKYO_1);
@@ -154,6 +141,69 @@ class FormerLeaderFeedTest extends Scenario {
     cluster.runFor(ofSeconds(10));
 
     assertSaleSurvivesTheLossOfTheOtherHolders();
+  }
+
+  /** Its own snapshot, the records and the install follow each other. */
+  @ParameterizedTest(name = "after {0} operations")
+  @ValueSource(ints = {14, 30, 46})
+  void leaderKeepsItsCopyIfItLosesPowerDuringTheInstall(int operationCount) {
+    killOtherHoldersAndRequireAllSeven();
+    SimulatedReplica formerLeader = getReplica(TOKYO_1);
+    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+
+    formerLeader.crashDuringDiskOperation(operationCount, /* losesPower= */ true);
+    pollUntil("the power loss", () -> !formerLeader.isRunning());
+    formerLeader.startProcess();
+    cluster.runFor(ofSeconds(5));
+
+    assertSaleSurvivesTheLossOfTheOtherHolders();
+  }
+
+  /** Loads for queries may still evict from the replaced state, so no other thread may use it. */
+  @Test
+  void undecidedEntriesDoNotExecuteOnTheReplacedState() {
+    killOtherHoldersAndRequireAllSeven();
+    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+    getReplica(TOKYO_1).evictState();
+    Pager replaced = getReplica(TOKYO_1).getPager();
+    long residentBytes = replaced.getResidentBytes();
+
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(replaced.getResidentBytes()).isEqualTo(residentBytes);
+    assertSaleSurvivesTheLossOfTheOtherHolders();
+  }
+
+  @Test
+  void leaderKeepsItsCopyIfTheResidentEventIsDamagedOnItsDisk() {
+    killOtherHoldersAndRequireAllSeven();
+    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+
+    corruptStoredEvent();
+    cluster.runFor(ofSeconds(5));
+
+    assertSaleSurvivesTheLossOfTheOtherHolders();
+  }
+
+  @Test
+  @ExpectedToFail(value = "LOSS-262", withExceptions = AssertionError.class)
+  void leaderKeepsItsCopyIfTheEvictedEventIsDamagedOnItsDisk() {
+    installSnapshotWithDamagedEvictedEvent();
+
+    assertSaleSurvivesTheLossOfTheOtherHolders();
+  }
+
+  /** The sale's result needs a version of its event that no disk has any more. */
+  @Test
+  void recordIsAbsentIfTheEvictedEventIsDamagedOnTheLastHoldersDisk() {
+    installSnapshotWithDamagedEvictedEvent();
+
+    replaceOtherHolders();
+    network.releaseAllRules();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getReplica(TOKYO_1).getFeedCoverage().absent().containsIndex(saleIndex)).isTrue();
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
   /** The leader may be a reverted machine, and the absent holder have another entry. */
@@ -183,36 +233,28 @@ class FormerLeaderFeedTest extends Scenario {
     getReplica(TOKYO_1).startProcess();
   }
 
-  private void assertSaleSurvivesTheLossOfTheOtherHolders() {
-    applyToReplicas(SimulatedReplica::wipeDisk, TOKYO_2, SEOUL);
-    applyToReplicas(SimulatedReplica::startProcess, TOKYO_2, SEOUL);
-    assertSaleIsInEveryFeed();
+  private void installSnapshotWithDamagedEvictedEvent() {
+    killOtherHoldersAndRequireAllSeven();
+    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
+    getReplica(TOKYO_1).evictState();
+    corruptStoredEvent();
+    assertWritesResume(getReplicasExcept(TOKYO_2, SEOUL));
   }
 
-  private void assertSaleIsInEveryFeed() {
-    network.releaseAllRules();
-    cluster.runFor(ofSeconds(20));
-    assertThat(listHolders(getAllReplicas())).hasSize(REPLICA_COUNT);
+  private void corruptStoredEvent() {
+    getReplica(TOKYO_1).corruptDisk(FormerLeaderFeedTest::corruptLastSnapshotBlocks);
   }
 
-  private List<Integer> listHolders(int... replicas) {
-    return Arrays.stream(replicas)
-        .filter(replica -> getReplica(replica).getFeedCoverage().stored().containsIndex(saleIndex))
-        .boxed()
-        .toList();
-  }
-
-  private void compactLog(int gateway) {
-    for (int batch = 0; batch < 16; batch++) {
-      submitRecords(gateway, 4).forEach(this::awaitOk);
-      cluster.runFor(ofMillis(50));
+  /** A snapshot ends with its events. */
+  private static void corruptLastSnapshotBlocks(MemoryFileSystem disk) {
+    try {
+      for (String name : disk.listFiles()) {
+        if (name.matches("snapshot-data-\\d+")) {
+          disk.flipBit(name, disk.getFileSize(name) - 8, 0);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-  }
-
-  private List<Call> submitRecords(int gateway, int count) {
-    return Stream.generate(
-            () -> submitWrite(gateway, InventoryRequests.appendRandomRecord(1024, random)))
-        .limit(count)
-        .toList();
   }
 }

@@ -15,7 +15,6 @@ import io.sunlog.statemachine.StoredBytes;
 import io.sunlog.statemachine.StoredUnit;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,11 +193,23 @@ public sealed interface DiskRequest {
       Pager pager, List<String> units, boolean forCommand, boolean optional, Runnable progress)
       implements DiskRequest {}
 
+  /** The consecutive records of a {@link SaveUnconfirmedFeed}. */
+  interface RecordSource extends AutoCloseable {
+    /** Returns null after the last record. */
+    @Nullable FeedRecord computeNextRecord();
+
+    @Override
+    void close();
+  }
+
   /**
-   * Durably keeps consecutive records outside the change feed, until {@code source} returns null.
-   * That executes entries on a replaced state, so this precedes the deletion of the state's files.
+   * Passes the saved snapshot {@code base}, unless that is null, to {@code reader} for a temporary
+   * state. Then durably keeps the records of {@code source} outside the change feed. Answers {@link
+   * DiskEvent.UnconfirmedFeedSaved}.
    */
-  record SaveUnconfirmedFeed(Supplier<@Nullable FeedRecord> source) implements DiskRequest {}
+  record SaveUnconfirmedFeed(
+      @Nullable SnapshotDescriptor base, SnapshotReader reader, RecordSource source)
+      implements DiskRequest {}
 
   /**
    * Lets {@link AttachFeed} use each file of {@link SaveUnconfirmedFeed} that has one of {@code
