@@ -91,6 +91,7 @@ Bugs:
 
 ## Elections and failover
 
+- [Failover at 200,000 operations a second, against 0.1.0](failover-against-0-1-0.md)
 - [Failover at the peak](failover-at-the-peak.md)
 - [Handoff against election](handoff-against-election.md)
 - [Moves and failovers](transitions.md)
