@@ -56,3 +56,25 @@ A replica that lagged from before the fork, and received the forked entry from i
 If the earlier release acknowledged both sides of a fork, one side's sales stay only in their directories, whoever decides.
 
 **Tests.** `copyOfAnUnconfirmedLogConfirmsNoState` was the expected failure. `copyOfAnUnconfirmedLogFencesNoReplica` has a real fork, and `sevenReplicasSufficeAfterAStopUnderLoad` guards the availability.
+
+## After the last stored commit
+
+The limit above had two parts, and only one has a price.
+
+**The other side's holders run: fixed.** Absent replicas were exempted after the last stored commit, so that they cannot outvote the only holder of the last entry. But the check ended there for everybody, and copies could outvote holders that ran and reported another digest.
+Those now count at every index, as do connected replicas that have yet to report. `copiesDoNotOutvoteRunningHoldersOfAnUnstoredCommit` failed before. It changes two replicas' reports in transit, since the simulator's monitors refuse a forked entry in a running replica's log.
+
+*Cost.* The confirmation waits for the digest of a connected replica that had the last entries. If a diverged replica has the longest log, the others no longer fence it by themselves: all wait until its directory is emptied.
+
+**Two holders of the other side are absent: impossible** with progress on any seven.
+
+| | First run | Second run |
+|---|---|---|
+| Replicas 0 and 1 | Have the same sale as 2 and 3, and do not start | Have another acknowledged sale at that index, and do not start |
+| The disks of the other seven | Equal | Equal |
+| Test | `sevenReplicasSufficeIfTwoHoldersOfAnUnstoredCommitAreAbsent` | `copyOfAForkAfterTheLastStoredCommitConfirmsNoState` |
+
+The seven act alike in both. The first has two crashes and no harmed disk, so writes must resume, and the same writes sell the second run's seat again.
+Counting absent replicas at every index was built, as the planted bug `uncommitted-entry-needs-majority`. It makes the second test pass, and stops the writes of the first and of `sevenReplicasSufficeAfterAStopUnderLoad`.
+Even that would not end the loss. If the reverted leader appended nothing, no running replica has any entry at that index, and only a wait for all nine finds the sale.
+The second run has three failed replicas, the reverted leader and the two absent ones, as [LOSS-12](loss-12-rollback-without-evidence.md) has. Starting all replicas for the upgrade avoids it.

@@ -15,6 +15,9 @@ final class OriginalVotes {
 
   private final List<Long> opposingEnds = new ArrayList<>();
 
+  /** Those of {@link #opposingEnds} whose replicas have another digest, or will report theirs. */
+  private final List<Long> presentOpposingEnds = new ArrayList<>();
+
   /** A later entry may have one holder, which must not be outvoted by the absent replicas. */
   private long commitIndex;
 
@@ -23,13 +26,17 @@ final class OriginalVotes {
     commitIndex = Math.max(commitIndex, log.commitIndex());
   }
 
+  /** Adds a vote against the digest that also counts after the known commits. */
+  void addPresentOpponent(OriginalLog log) {
+    addVote(log, false);
+    presentOpposingEnds.add(log.lastIndex());
+  }
+
   /** Checks the indexes through {@code maxIndex} at which the number of supporters falls. */
   boolean hasMajorityThrough(long maxIndex) {
     for (long end : supportingEnds) {
-      long opposingCount = countAfter(opposingEnds, end);
-      if (end < Math.min(commitIndex, maxIndex)
-          && opposingCount > 0
-          && opposingCount >= countAfter(supportingEnds, end)) {
+      long opposingCount = countAfter(end < commitIndex ? opposingEnds : presentOpposingEnds, end);
+      if (end < maxIndex && opposingCount > 0 && opposingCount >= countAfter(supportingEnds, end)) {
         return false;
       }
     }

@@ -227,7 +227,12 @@ public final class StateComparison implements LogListener {
         continue;
       }
       if (origin != null) {
-        votes.addVote(origin.log(), vote == digest && origin.stateDigest() == digest);
+        boolean supporting = vote == digest && origin.stateDigest() == digest;
+        if (!supporting && (isVote(vote) || isRunning(replica))) {
+          votes.addPresentOpponent(origin.log());
+        } else {
+          votes.addVote(origin.log(), supporting);
+        }
       } else if (isOfEarlierProtocol(replica)) {
         votes.addVote(OriginalLog.UNKNOWN, vote == digest);
       } else {
@@ -237,6 +242,10 @@ public final class StateComparison implements LogListener {
     }
     return origins.length - silentCount >= context.getMembership().getElectionQuorum()
         && votes.hasMajorityThrough(scannedIndex);
+  }
+
+  private boolean isRunning(int replica) {
+    return replica == context.getSelf() || local.peers().isConnected(replica);
   }
 
   private static boolean isVote(long digest) {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -256,6 +257,46 @@ class LogComparisonTest extends Scenario {
     cluster.runFor(ofSeconds(3));
 
     assertThat(secondSale.isOk()).isFalse();
+  }
+
+  /** The seven running replicas have the same disks as in the previous test, and no fork exists. */
+  @Test
+  void sevenReplicasSufficeIfTwoHoldersOfAnUnstoredCommitAreAbsent() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {4, 5, 6, 7, 8};
+    stopEarlierReleaseBeforeItStoresTheCommit(SEAT);
+
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(0, 1));
+
+    assertWritesResume(getReplicasExcept(0, 1));
+    assertThat(readSeat(2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+    healAndCheckHistory();
+  }
+
+  /**
+   * LOSS-313. Four replicas hold a sale whose commit none has stored, and two of them report
+   * another digest. Five replicas fetch the sale, and must not decide.
+   */
+  @Test
+  void copiesDoNotOutvoteRunningHoldersOfAnUnstoredCommit() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {4, 5, 6, 7, 8};
+    stopEarlierReleaseBeforeItStoresTheCommit(SEAT);
+    // The simulator accepts a forked entry only before a snapshot, so only the reports differ.
+    network.rewriteMessagesFrom(
+        ReplicaSets.of(0) | ReplicaSets.of(1),
+        message ->
+            message instanceof Message.StateOrigin origin
+                ? new Message.StateOrigin(~origin.stateDigest(), origin.log())
+                : message);
+    network.dropMessages(Messages.isTo(0, 1).and(hasType(Message.StateOrigin.class)));
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    Call order = submitOrder(2, SEAT + 1);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(order.isOk()).isFalse();
   }
 
   /** Three replicas hold the committed entries, and only one the last entry. */
