@@ -31,3 +31,27 @@ The intact disk is still flagged. Avoiding that needs a comparison with the peer
 **Test:** `MissingDigestTest.intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease`. It erases the digests in transit; no real directory of an earlier release was run.
 
 `MissingDigestTest.intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease` is expected to fail. The two stops that remain have no test.
+
+## The narrow cases
+
+**Another peer can confirm the entry.** A committed entry has a third holder, and usually eight. Their checks have its digest, and a fork is a suffix, so a match at or after the snapshot's index rules one out. The leader now remembers the last such match.
+If the snapshot's check comes first, a learner waits 1 s for a match. Meanwhile it is not promoted, and handles only heartbeats and checks, so nobody fetches or counts its entries. A voter does not wait, because the checks of six or seven peers preceded its promotion.
+
+| Option | Verdict |
+|---|---|
+| Only remember matches | Depends on which peer answers first. `intactDiskIsNotFlaggedIfTheConfirmationFollowsTheSnapshotsCheck` has the other order |
+| Treat the snapshot's holder as absent | After 4 s six other peers verify the disk, and a fork could be elected that is discarded today. Rejected by reasoning |
+| Wait without a timeout | The entries can be neither served nor refused for long: a restarted voter waits for them. Rejected by reasoning |
+| **Remember matches, and wait 1 s for one** | Chosen |
+
+A peer that matches may have fetched the fork from this replica. Flagging this replica would not take the fork from that peer, which can be elected with it.
+
+**A revert to before the first commit.** A former leader named itself only once its own first entry was committed. What its successor needs is less: that its commit index has passed the first entry of each *earlier* leader of the term. That holds from the takeover on.
+
+**Cost.** A former leader with a real fork beside such a snapshot is flagged 1 s later.
+
+**What remains.** With no other running holder, the leader's inputs equal those of `RevertedMachineTest.restartedLeaderSellsNoSeatTwiceIfItsPeersHaveSnapshotsWithoutADigest`, where the flag is needed. If the peer installed its snapshot, no byte of the entry is left, and no fix is possible. If it saved the snapshot itself, its feed could tell; that was not built.
+A predecessor that restarts without the commits of two takeovers in one term still does not name itself. That has no test.
+
+**Tests.** `intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease` was the expected failure. `intactFollowerKeepsRunningBesideASnapshotOfAnEarlierRelease` and `RevertedMachineTest.forkFromBeforeALeadersFirstCommitDoesNotStopItsSuccessor` show the two stops, and failed before.
+`intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease` asserted the flag in the run that now has none, so it erases every peer's digests. `intactDiskIsNotFlaggedIfNoPeerCanConfirmItsLastEntry` is expected to fail.

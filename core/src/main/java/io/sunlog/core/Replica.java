@@ -575,6 +575,7 @@ public final class Replica {
     context.advanceClocks(now);
     mutable.detector().advanceTime(leaderRole.getHandoffTarget());
     recovery.advanceTime();
+    revertDetector.advanceTime();
     commitGuard.recordTermBoundaries();
     if (local.drain().isStarted()) {
       advanceDrain();
@@ -647,7 +648,9 @@ public final class Replica {
     feedHistory.flush();
     unitRepairer.flush();
     downloader.flush();
-    recovery.promoteIfEligible();
+    if (!revertDetector.isAwaitingMatch()) {
+      recovery.promoteIfEligible();
+    }
     flushDisk();
     mutable.log().evictThrough(Math.min(applier.getAppliedIndex(), local.disk().getDurableIndex()));
     return applier.hasWork() ? 0 : context.getFlushDelayNanos();

@@ -8,6 +8,7 @@ import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogListener;
 import io.sunlog.core.state.durable.LogView;
+import java.util.List;
 
 /**
  * Tracks the suffix of the log that this start has written as a leader. Unlike any other holder,
@@ -22,34 +23,46 @@ public final class OwnEntries implements LogListener {
   private long offeredIndex;
   private boolean endsWithHandoff;
 
-  /** The log's last leadership is this replica's, of any start, and began at or before this. */
-  private long lastTakeoverIndex = NO_INDEX;
+  /**
+   * If the log's last leadership is this replica's, of any start: the first index of its
+   * predecessor in the same term, or 0 if that was committed or there is none.
+   */
+  private long predecessorIndex = NO_INDEX;
 
   /** {@code hasOwnTail} is whether an earlier start wrote the log's last entry as a leader. */
   OwnEntries(ReplicaContext context, LogView log, boolean hasOwnTail) {
     this.context = context;
     this.log = log;
-    if (hasOwnTail && !hasUncommittedTakeover(log)) {
-      lastTakeoverIndex = log.getCommitIndex();
+    if (hasOwnTail) {
+      predecessorIndex = findPredecessorIndex(log);
     }
   }
 
-  private static boolean hasUncommittedTakeover(LogView log) {
-    return log.getEntries(log.getCommitIndex() + 1, log.getLastIndex(), Long.MAX_VALUE).stream()
-        .filter(entry -> !entry.hasCommands())
-        .map(LogEntry::decodePayload)
-        .anyMatch(entry -> entry instanceof Payload.NoOp || entry instanceof Payload.RejoinAll);
+  private static long findPredecessorIndex(LogView log) {
+    List<LogEntry> takeovers =
+        log.getEntries(log.getCommitIndex() + 1, log.getLastIndex(), Long.MAX_VALUE).stream()
+            .filter(entry -> entry.getTerm() == log.getLastPosition().term() && isTakeover(entry))
+            .toList();
+    return takeovers.size() < 2 ? 0 : takeovers.get(takeovers.size() - 2).getFirstIndex();
   }
 
-  /** Returns whether the log ends in a leadership of this replica that has committed an entry. */
+  private static boolean isTakeover(LogEntry entry) {
+    Payload payload = entry.hasCommands() ? null : entry.decodePayload();
+    return payload instanceof Payload.NoOp || payload instanceof Payload.RejoinAll;
+  }
+
+  /**
+   * Returns whether the log ends in a leadership of this replica, and the commit index has reached
+   * each earlier one of its term. That index then tells a successor from a predecessor.
+   */
   public boolean endsInEstablishedLeadership() {
-    return lastTakeoverIndex <= log.getCommitIndex();
+    return predecessorIndex <= log.getCommitIndex();
   }
 
   /** Call this after this replica has appended its first entry at {@code takeoverIndex}. */
   public void recordTakeover(long takeoverIndex) {
     firstIndex = endsWithHandoff ? takeoverIndex : Math.min(firstIndex, takeoverIndex);
-    lastTakeoverIndex = takeoverIndex;
+    predecessorIndex = findPredecessorIndex(log);
     endsWithHandoff = false;
   }
 
@@ -123,6 +136,6 @@ public final class OwnEntries implements LogListener {
 
   private void forgetOwnEntries() {
     firstIndex = NO_INDEX;
-    lastTakeoverIndex = NO_INDEX;
+    predecessorIndex = NO_INDEX;
   }
 }

@@ -166,6 +166,11 @@ public final class Recovery implements LogListener {
     return lifeCycle.getState() instanceof DiskState.Voter;
   }
 
+  /** Returns whether the promotion to voter has started or is complete. */
+  boolean isPromoted() {
+    return lifeCycle.isPromoted();
+  }
+
   public boolean mayVoteIn(long term) {
     return isVoter() && term > lastUnvotableTerm;
   }

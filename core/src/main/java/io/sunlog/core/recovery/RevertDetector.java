@@ -60,6 +60,9 @@ public final class RevertDetector implements LogListener {
     }
   }
 
+  /** An own {@code entry} at which {@code peer} has a snapshot with the unknown digest. */
+  private record Incomparable(int peer, EntryDigest entry, ReplicaContext.Stopwatch sinceFirst) {}
+
   private static final class PeerStart {
     /** Its heartbeats that this replica has answered. */
     final SentRange receivedHeartbeats = new SentRange();
@@ -95,6 +98,11 @@ public final class RevertDetector implements LogListener {
   private final Peer[] peers;
 
   private long checkNumber;
+
+  /** A peer has the same own entry at this index. A fork is a suffix, so it can only be later. */
+  private long matchedIndex;
+
+  private @Nullable Incomparable incomparable;
 
   /**
    * Whether this start has kept all its connections since it last took over, and so was not
@@ -132,6 +140,12 @@ public final class RevertDetector implements LogListener {
 
   /** A heartbeat's reply is always handled, because it can expose a revert of this replica. */
   public boolean admitMessage(int sender, long senderBootId, Message message) {
+    if (incomparable != null
+        && !(message instanceof Message.Heartbeat
+            || message instanceof Message.HeartbeatReply
+            || message instanceof Message.ContinuityCheck)) {
+      return false;
+    }
     PeerStart start = peers[sender].startsByBootId.get(senderBootId);
     if (start == null
         || start.requiredChecks.isEmpty()
@@ -209,14 +223,12 @@ public final class RevertDetector implements LogListener {
   public void handleCheck(int sender, long senderBootId, Message.ContinuityCheck check) {
     PeerEvidence evidence = check.evidence();
     PeerStart start = peers[sender].startsByBootId.get(senderBootId);
-    if (start != null && recovery.getEpochGuard().admitsMessage(sender, check)) {
-      discardIncomparableTail(sender, evidence);
-    }
-    boolean contradicted =
-        recovery.getEpochGuard().admitsMessage(sender, check)
-            && evidence.entries().stream().anyMatch(this::contradictsOwnEntries);
+    List<EntryDigest> entries =
+        recovery.getEpochGuard().admitsMessage(sender, check) ? evidence.entries() : List.of();
     // An unknown start may be fenced, so its entries only withhold the reply until its heartbeat.
-    if (hasForgotten(evidence, start) || (start != null && contradicted)) {
+    boolean refuted = start != null && compareEntries(sender, entries);
+    boolean contradicted = entries.stream().anyMatch(this::contradictsOwnEntries);
+    if (hasForgotten(evidence, start) || refuted) {
       recovery.stopAsReverted(
           context.getReplicaId(sender) + " has seen another state of this replica");
     } else if (!check.reply() && !contradicted) {
@@ -225,24 +237,60 @@ public final class RevertDetector implements LogListener {
         context.sendMessage(
             sender, new Message.ContinuityCheck(check.number(), true, collectEvidence(sender)));
       }
-    } else if (start != null) {
+    } else if (start != null && !contradicted) {
       start.requiredChecks.values().removeIf(number -> number <= check.number());
       start.needsLogComparison = false;
       continuity.confirmCheckedPeers(this::hasPassedChecks);
     }
   }
 
+  /** Returns whether one of the {@code entries} of {@code sender} proves a fork of this log. */
+  private boolean compareEntries(int sender, List<EntryDigest> entries) {
+    boolean refuted = false;
+    for (EntryDigest entry : entries) {
+      long index = entry.position().index();
+      if (!contradictsOwnEntries(entry)) {
+        if (entry.digest() != UNKNOWN_DIGEST && isOwnUncommittedEntry(entry.position())) {
+          matchedIndex = Math.max(matchedIndex, index);
+        }
+      } else if (entry.digest() != UNKNOWN_DIGEST) {
+        refuted = true;
+      } else if (incomparable == null) {
+        incomparable = new Incomparable(sender, entry, context.startStopwatch());
+      } else if (index > incomparable.entry().position().index()) {
+        incomparable = new Incomparable(sender, entry, incomparable.sinceFirst());
+      }
+    }
+    advanceTime();
+    return refuted;
+  }
+
+  /** Returns whether this replica must stay a learner, as a peer has yet to rule out a fork. */
+  public boolean isAwaitingMatch() {
+    return incomparable != null;
+  }
+
   /**
-   * An unknown digest may hide a fork, but that of an earlier start. One that has neither led nor
-   * followed has acknowledged nothing, so it can rejoin without a new boot id.
+   * Ends the wait for a match. A voter does not wait, as the peers' checks precede its promotion.
+   *
+   * <p>An unknown digest may hide a fork, but that of an earlier start. One that has neither led
+   * nor followed has acknowledged nothing, so it can rejoin without a new boot id.
    */
-  private void discardIncomparableTail(int sender, PeerEvidence evidence) {
-    if (local.terms().getLeaderMessageCount() == 0
-        && evidence.entries().stream()
-            .anyMatch(entry -> entry.digest() == UNKNOWN_DIGEST && contradictsOwnEntries(entry))) {
-      recovery.flagDiskAndDiscardOwnTail(
-          "the snapshot of %s is of an earlier release, and cannot confirm this log's last entries"
-              .formatted(context.getReplicaId(sender)));
+  public void advanceTime() {
+    Incomparable pending = incomparable;
+    if (pending == null || !contradictsOwnEntries(pending.entry())) {
+      incomparable = null;
+    } else if (recovery.isPromoted()
+        || pending.sinceFirst().hasElapsed(Timeouts.CONNECT_TIMEOUT_NANOS)) {
+      incomparable = null;
+      String reason =
+          "the snapshot of %s is of an earlier release, and no peer confirms this log's last entries"
+              .formatted(context.getReplicaId(pending.peer()));
+      if (local.terms().getLeaderMessageCount() == 0) {
+        recovery.flagDiskAndDiscardOwnTail(reason);
+      } else if (!recovery.isStopping()) {
+        recovery.stopAsReverted(reason);
+      }
     }
   }
 
@@ -279,7 +327,13 @@ public final class RevertDetector implements LogListener {
   }
 
   @Override
+  public void onTruncated(long fromIndex) {
+    matchedIndex = Math.min(matchedIndex, fromIndex - 1);
+  }
+
+  @Override
   public void onReset(LogPosition base) {
+    matchedIndex = 0;
     metadata.setOwnTail(false);
   }
 
@@ -370,13 +424,21 @@ public final class RevertDetector implements LogListener {
                     nanos -> sender != null && sender.receivedHeartbeats.containsTime(nanos)));
   }
 
+  private boolean isOwnUncommittedEntry(LogPosition position) {
+    return local.metadata().hasOwnTail()
+        && position.index() > log.getCommitIndex()
+        && log.contains(position);
+  }
+
   private boolean contradictsOwnEntries(EntryDigest entry) {
     LogPosition position = entry.position();
     if (!local.metadata().hasOwnTail() || position.index() <= log.getCommitIndex()) {
       return false;
     }
     if (entry.digest() == UNKNOWN_DIGEST) {
-      return mayHaveForkedIn(position.term()) && log.contains(position);
+      return position.index() > matchedIndex
+          && mayHaveForkedIn(position.term())
+          && log.contains(position);
     }
     if (log.contains(position)) {
       return !EntryDigest.computeDigest(position, log.getEntry(position.index())).equals(entry);

@@ -3,7 +3,10 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.core.state.context.ProtocolEvent.DISK_FLAGGED;
 import static io.sunlog.core.state.context.ProtocolEvent.REJOINED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_SAVED;
+import static io.sunlog.simulator.scenario.Messages.carriesEntry;
 import static io.sunlog.simulator.scenario.Messages.hasType;
+import static io.sunlog.simulator.scenario.Messages.isFrom;
+import static io.sunlog.simulator.scenario.Messages.isTo;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +18,7 @@ import io.sunlog.core.model.message.PeerEvidence;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.io.IOException;
@@ -60,10 +64,11 @@ class MissingDigestTest extends Scenario {
     healAndCheckHistory();
   }
 
-  /** Such a snapshot's digest is 0, which cannot confirm the leader's last entry. */
+  /** Such a snapshot's digest is 0, which cannot confirm the leader's last entry. No peer can. */
   @Test
   void intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease() {
     restartLeaderBesideSnapshotWithoutDigest();
+    network.rewriteMessages(MissingDigestTest::eraseDigests);
 
     assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
     assertThat(getReporters(DISK_FLAGGED)).containsExactly(TOKYO_1);
@@ -74,6 +79,47 @@ class MissingDigestTest extends Scenario {
 
   @Test
   @ExpectedToFail(value = "CRASH-358", withExceptions = AssertionError.class)
+  void intactDiskIsNotFlaggedIfNoPeerCanConfirmItsLastEntry() {
+    restartLeaderBesideSnapshotWithoutDigest();
+    network.rewriteMessages(MissingDigestTest::eraseDigests);
+
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getReporters(DISK_FLAGGED)).isEmpty();
+  }
+
+  @Test
+  void intactDiskIsNotFlaggedIfTheConfirmationFollowsTheSnapshotsCheck() {
+    restartLeaderBesideSnapshotWithoutDigest();
+    Rule confirmations = network.holdMessages(isTo(TOKYO_1).and(isFrom(SEOUL).negate()));
+    cluster.runFor(ofMillis(600));
+
+    confirmations.releaseMessages();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getReporters(DISK_FLAGGED)).isEmpty();
+    healAndCheckHistory();
+  }
+
+  /** The next leader's heartbeats arrive, and none of its entries. */
+  @Test
+  void intactFollowerKeepsRunningBesideASnapshotOfAnEarlierRelease() {
+    restartLeaderBesideSnapshotWithoutDigest();
+    network.releaseAllRules();
+    network.rewriteMessagesFrom(ReplicaSets.of(SEOUL), MissingDigestTest::eraseDigests);
+    network.dropMessages(isTo(TOKYO_1, SEOUL).and(carriesEntry(_ -> true)));
+    network.dropMessages(isFrom(TOKYO_1, SEOUL).and(hasType(Message.VoteRequest.class)));
+    Rule snapshotHolder = network.holdMessages(isFrom(SEOUL).and(isTo(TOKYO_1)));
+    pollUntil("another leader", () -> cluster.getStatus(TOKYO_1).leader() > TOKYO_1);
+    cluster.runFor(ofSeconds(1));
+
+    snapshotHolder.releaseMessages();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(getReporters(DISK_FLAGGED)).isEmpty();
+  }
+
+  @Test
   void intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease() {
     restartLeaderBesideSnapshotWithoutDigest();
 

@@ -18,6 +18,7 @@ import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.PeerEvidence.EntryDigest;
 import io.sunlog.core.model.message.TransferObject.SnapshotFile;
+import io.sunlog.core.model.request.Request.MoveLeader;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.simulator.cluster.Call;
@@ -362,7 +363,30 @@ class RevertedMachineTest extends GrantScenario {
     startCluster();
     SimulatedReplica snapshot = awaitIdleDisk(TOKYO_1);
     startCluster();
-    SimulatedReplica reverted = awaitIdleDisk(TOKYO_1);
+    assertForkDoesNotStopTheSuccessor(snapshot, awaitIdleDisk(TOKYO_1), restarts);
+  }
+
+  @ParameterizedTest(name = "the reverted leader restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void forkFromBeforeALeadersFirstCommitDoesNotStopItsSuccessor(boolean restarts) {
+    SimulatedReplica snapshot = takeOverWithoutACommit();
+    SimulatedReplica reverted = takeOverWithoutACommit();
+    network.releaseAllRules();
+    assertForkDoesNotStopTheSuccessor(snapshot, reverted, restarts);
+  }
+
+  private SimulatedReplica takeOverWithoutACommit() {
+    startCluster();
+    moveLeader(TOKYO_2);
+    network.holdMessages(isTo(TOKYO_1).and(hasType(Message.AppendAccepted.class)));
+    cluster.submitRequest(TOKYO_2, prepareChange(TOKYO_2, new MoveLeader(TOKYO_1)));
+    cluster.awaitCondition("the takeover", () -> cluster.getStatus(TOKYO_1).leader() == TOKYO_1);
+    cluster.runFor(ofMillis(10));
+    return awaitIdleDisk(TOKYO_1);
+  }
+
+  private void assertForkDoesNotStopTheSuccessor(
+      SimulatedReplica snapshot, SimulatedReplica reverted, boolean restarts) {
     sellSeat(TOKYO_1, SEAT);
     moveLeader(LONDON_1);
     network.isolateReplicas(TOKYO_1);
