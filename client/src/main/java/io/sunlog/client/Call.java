@@ -3,6 +3,7 @@ package io.sunlog.client;
 import com.google.protobuf.ByteString;
 import io.sunlog.api.ChangeFields;
 import io.sunlog.api.ClockFields;
+import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
@@ -95,6 +96,10 @@ final class Call {
   /** Returns whether an attempt counts toward the limit of an overloaded replica. */
   boolean needsCredit() {
     return (write && !ChangeFields.isChange(request)) || ClockFields.isInventoryRead(request);
+  }
+
+  boolean isStaleRead() {
+    return StalenessField.readFrom(request) > 0;
   }
 
   /** Returns whether every caller of a forwarded request has left or passed its deadline. */

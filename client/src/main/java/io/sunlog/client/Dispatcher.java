@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
+import io.sunlog.api.LimitRefusal;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.transport.Connection;
 import io.sunlog.client.transport.Responses;
@@ -85,6 +86,10 @@ final class Dispatcher {
   private final PlaceholderTable placeholders = new PlaceholderTable();
   private final CallList calls = new CallList();
   private final RetryBudget retryBudget = new RetryBudget();
+
+  /** For the retries after a {@link LimitRefusal}, which must not use up those of other calls. */
+  private final RetryBudget limitRetryBudget = new RetryBudget();
+
   private final OutageQueue outageQueue;
   private final Queue<Retry> retries = new PriorityQueue<>();
   private final Queue<Link> unflushedLinks = new ArrayDeque<>();
@@ -251,7 +256,8 @@ final class Dispatcher {
     boolean waits =
         outageQueue.holdsLaterCalls(recentTimeNanos)
             && call.pinnedGateway == null
-            && call.needsCredit();
+            && call.needsCredit()
+            && !call.isStaleRead();
     if (waits || !trySendCall(call, /* queued= */ false)) {
       outageQueue.addCall(call);
     }
@@ -270,9 +276,11 @@ final class Dispatcher {
       outageQueue.recordOutage(recentTimeNanos);
       return false;
     }
+    // The windows of a replica that is not ready are full of attempts that wait for a leader.
     boolean refused =
         call.pinnedGateway == null
             && call.needsCredit()
+            && (gateway.health.isReady() || !call.isStaleRead())
             && !admitAttempt(gateway, routingKey, queued);
     if (refused) {
       for (Gateway neighbor : router.getNearest()) {
@@ -292,6 +300,7 @@ final class Dispatcher {
     }
     if (call.attemptCount++ == 0) {
       retryBudget.recordCall();
+      limitRetryBudget.recordCall();
     }
     call.attemptStartNanos = recentTimeNanos;
     call.lastProgressNanos = recentTimeNanos;
@@ -345,6 +354,9 @@ final class Dispatcher {
     // The connection to a failed replica fills too, and this client then refuses the attempts.
     if (!RetryPolicy.isOverloaded(response) || health.isSuspect()) {
       return true;
+    }
+    if (LimitRefusal.isLimitRefusal(response)) {
+      return limitRetryBudget.takeRetries(1);
     }
     health.recordOverload();
     return retryBudget.takeRetries(1);
@@ -434,6 +446,7 @@ final class Dispatcher {
       }
       router.confirmSuspects(nowNanos);
       retryBudget.recordElapsedTime(elapsedNanos);
+      limitRetryBudget.recordElapsedTime(elapsedNanos);
       for (Gateway gateway : gateways) {
         if (router.shouldAbandon(gateway, nowNanos) || admitMove(gateway)) {
           gateway.abandonAttempts();

@@ -2,6 +2,7 @@ package io.sunlog.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sunlog.api.LimitRefusal;
 import io.sunlog.api.v1.GetStatusRequest;
 import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.ReplicaStatus;
@@ -145,6 +146,7 @@ final class Gateway {
       timeoutWindow.recordAnswer();
       recoveryWindow.recordAnswer(waitStartNanos - call.attemptStartNanos, attemptCount);
     } else if (RetryPolicy.isOverloaded(response)
+        && !LimitRefusal.isLimitRefusal(response)
         && call.needsCredit()
         && !health.hasLostLeader()) {
       refusalWindow.recordRefusal(attemptCount);

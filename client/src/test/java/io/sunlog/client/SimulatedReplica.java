@@ -14,6 +14,7 @@ import io.sunlog.client.transport.Responses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -38,6 +39,9 @@ final class SimulatedReplica {
 
   /** Attempts beyond this many pending ones are refused as overloaded, without execution. */
   int creditLimit = Integer.MAX_VALUE;
+
+  /** Returns the immediate response to a request, or null for the usual handling. */
+  Function<Request, Response> interceptor = request -> null;
 
   /** The time to read one attempt. Later requests and probes wait in the connection. */
   long readNanos;
@@ -125,6 +129,9 @@ final class SimulatedReplica {
         if (request.hasGetStatus()) {
           probeCount++;
           reply = () -> sendResponse(listener, requestId, SimulatedReplica.this::createStatus);
+        } else if (interceptor.apply(request) != null) {
+          attemptCount++;
+          reply = () -> sendResponse(listener, requestId, () -> interceptor.apply(request));
         } else if (usedCreditCount >= creditLimit) {
           attemptCount++;
           reply = () -> sendResponse(listener, requestId, () -> OVERLOADED);

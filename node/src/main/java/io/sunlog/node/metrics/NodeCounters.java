@@ -19,7 +19,8 @@ public final class NodeCounters {
   /** Counts {@code outcome} if it is {@link Outcome.Unknown} or {@link Outcome.SessionExpired}. */
   public void recordOutcome(Outcome outcome) {
     if (outcome instanceof Outcome.Unknown unknown) {
-      getCounter(unknown.reason()).increment();
+      Outcome.Reason reason = unknown.reason();
+      getCounter(reason == Outcome.Reason.LIMITED ? Outcome.Reason.OVERLOADED : reason).increment();
     } else if (outcome instanceof Outcome.SessionExpired) {
       expiredSessionCount.increment();
     }

@@ -17,6 +17,7 @@ import io.sunlog.node.loop.ProtocolClock;
 import io.sunlog.node.tls.ReplicaTls;
 import io.sunlog.server.translation.Responses;
 import java.io.File;
+import java.util.EnumSet;
 
 /** Converts a replica's status and counters to metrics, at the time of a scrape. */
 final class ReplicaMetrics {
@@ -193,7 +194,7 @@ final class ReplicaMetrics {
     tokenReads.addSeries(load.readCount() - load.tokenReadCount(), "clock_token", "none");
     var unknown =
         metrics.createCounter("unknown_outcomes", "Requests answered with the outcome unknown.");
-    for (Outcome.Reason reason : Outcome.Reason.values()) {
+    for (Outcome.Reason reason : EnumSet.complementOf(EnumSet.of(Outcome.Reason.LIMITED))) {
       unknown.addSeries(
           node.getCounters().getUnknownOutcomeCount(reason), "reason", formatName(reason));
     }

@@ -2,6 +2,7 @@ package io.sunlog.server.security;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.sunlog.api.ClusterHeader;
+import io.sunlog.api.LimitRefusal;
 import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Request.OperationCase;
 import io.sunlog.api.v1.Response;
@@ -167,8 +168,8 @@ public final class Caller {
         ? null
         : Responses.createUnknown(
             Responses.OVERLOADED,
-            "the token %s exceeds the CPU time for its requests_per_second of %d"
-                .formatted(grant.name(), grant.requestsPerSecond()));
+            "the token %s exceeds the CPU time for its requests_per_second of %d%s"
+                .formatted(grant.name(), grant.requestsPerSecond(), LimitRefusal.MESSAGE_SUFFIX));
   }
 
   public void chargeSeatMap(int sizeBytes) {

@@ -1,5 +1,6 @@
 package io.sunlog.server.translation;
 
+import io.sunlog.api.LimitRefusal;
 import io.sunlog.api.StalenessField;
 import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ClientResult;
@@ -141,6 +142,11 @@ public final class RequestTranslator {
                 Responses.createUnknown(
                     Responses.OVERLOADED,
                     "the replica is overloaded; resend the request unchanged");
+            case LIMITED ->
+                Responses.createUnknown(
+                    Responses.OVERLOADED,
+                    "too many requests like this one are pending; resend it unchanged"
+                        + LimitRefusal.MESSAGE_SUFFIX);
             case NO_LEADER ->
                 Responses.createUnknown(
                     Responses.NO_LEADER,

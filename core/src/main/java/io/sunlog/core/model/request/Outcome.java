@@ -56,12 +56,16 @@ public sealed interface Outcome {
   record NotEnabled(String message) implements Outcome {}
 
   /** A write may or may not take effect. */
-  record Unknown(Reason reason) implements Outcome {}
+  record Unknown(Reason reason) implements Outcome {
+    public static final Unknown LIMITED = new Unknown(Reason.LIMITED);
+  }
 
   /** Why an outcome is unknown. */
   enum Reason {
     TIMEOUT,
     OVERLOADED,
-    NO_LEADER
+    NO_LEADER,
+    /** Overloaded only for requests like this one. Callers and metrics see {@code overloaded}. */
+    LIMITED
   }
 }
