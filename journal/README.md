@@ -556,6 +556,8 @@ Bugs:
 - [WRONG-450: a new client without a cluster id trusts the first endpoint that answers](wrong-450-new-client-trusts-first-endpoint.md)
 - [WRONG-485: the warehouse guide's remedy after a recovery skips later sales](wrong-485-warehouse-remedy-skips-a-page.md)
 - [WRONG-486: a buyer keeps a ticket whose charge was refunded](wrong-486-checkout-keeps-a-refunded-ticket.md)
+- [OTHER-700: refused writes to events on disk made a gateway refuse a sale](other-700-limit-refusals-slow-other-requests.md)
+- [OTHER-701: without a leader, the Java client refused its own stale reads](other-701-client-refuses-stale-reads.md)
 
 ## Deployment, upgrades, security and monitoring
 
