@@ -7,6 +7,7 @@ import io.sunlog.client.Endpoint;
 import io.sunlog.client.ReplicaView;
 import io.sunlog.client.SunlogClient;
 import io.sunlog.client.SunlogException;
+import io.sunlog.client.transport.Responses;
 import io.sunlog.node.archive.ChunkHash;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -94,6 +95,7 @@ public final class ClusterSource implements ArchiveSource {
           failures.recordFailure(replica);
           String message = replica.status().getId() + ": " + e.getMessage();
           throw e.getResponse().getOutcome() == Outcome.OUTCOME_INVALID
+                  && !Responses.isCredentialRefusal(e.getResponse())
               ? new ArchiveException(message, e)
               : new IOException(message, e);
         }

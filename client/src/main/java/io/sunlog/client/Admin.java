@@ -138,7 +138,10 @@ public final class Admin {
     }
   }
 
-  /** Returns empty, having written nothing, if the replica is busy and {@code hasOtherSource}. */
+  /**
+   * Returns empty, having written nothing, if {@code hasOtherSource} and the replica is busy or
+   * refuses the credentials.
+   */
   private OptionalLong copyBackup(
       Endpoint endpoint, BackupRequest request, OutputStream output, boolean hasOtherSource)
       throws IOException, InterruptedException {
@@ -146,7 +149,9 @@ public final class Admin {
       try {
         output.write(stream.readNBytes(1));
       } catch (SunlogException e) {
-        if (hasOtherSource && e.getResponse().getReason().equals("overloaded")) {
+        if (hasOtherSource
+            && (RetryPolicy.isOverloaded(e.getResponse())
+                || Responses.isCredentialRefusal(e.getResponse()))) {
           return OptionalLong.empty();
         }
         throw e;

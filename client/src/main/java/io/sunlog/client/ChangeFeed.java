@@ -34,6 +34,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   private final SunlogClient client;
   private final ReadLogRequest request;
+  private final StreamRefusals refusals;
   private final long stallTimeoutNanos;
 
   /** Expires when the subscription's replica sends no page. */
@@ -79,6 +80,7 @@ public final class ChangeFeed implements AutoCloseable {
     this.sampleNanos = System.nanoTime() - stallTimeoutNanos;
     this.client = client;
     this.request = request;
+    this.refusals = new StreamRefusals(client);
     this.nextIndex = request.getFrom();
   }
 
@@ -211,7 +213,7 @@ public final class ChangeFeed implements AutoCloseable {
 
   private void recordRefusal(Endpoint endpoint, Response response) {
     lastFailure = endpoint + ": " + new SunlogException(response).getMessage();
-    if (!RetryPolicy.isRetryable(response)) {
+    if (refusals.recordFailure(endpoint, response)) {
       throw new SunlogException(response);
     }
   }
@@ -245,6 +247,7 @@ public final class ChangeFeed implements AutoCloseable {
     outageTimer.resetTime();
     lastFailure = NO_REACHABLE_REPLICA;
     failedEndpoints.clear();
+    refusals.recordProgress();
   }
 
   private void requireIndex(Endpoint endpoint, long index, long expectedIndex, boolean filtered) {

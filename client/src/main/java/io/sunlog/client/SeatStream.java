@@ -32,6 +32,7 @@ public final class SeatStream implements AutoCloseable {
   private final SunlogClient client;
   private final EventLoop loop;
   private final Listener listener;
+  private final StreamRefusals refusals;
   private final Future<?> checkTask;
 
   /** The replicas that failed since the last update. */
@@ -68,6 +69,7 @@ public final class SeatStream implements AutoCloseable {
     this.loop = loop;
     this.request = request;
     this.listener = listener;
+    refusals = new StreamRefusals(client);
     // The random delay spreads the reconnections of many streams.
     checkTask =
         loop.scheduleWithFixedDelay(
@@ -188,7 +190,7 @@ public final class SeatStream implements AutoCloseable {
         // A gRPC connection reports only large reads as socket bytes.
         onSocketBytes();
         acceptUpdate(response);
-      } else if (RetryPolicy.isRetryable(response)) {
+      } else if (!refusals.recordFailure(endpoint, response)) {
         failedEndpoints.add(endpoint);
         closeAttempt();
         notifyListener(() -> listener.onInterruption(response));
@@ -206,6 +208,7 @@ public final class SeatStream implements AutoCloseable {
       current = true;
       closeReplacedAttempt();
       failedEndpoints.clear();
+      refusals.recordProgress();
       SeatUpdate update =
           response.getSeatUpdate().toBuilder().setResumeToken(request.getResumeToken()).build();
       notifyListener(() -> listener.onUpdate(index, update));

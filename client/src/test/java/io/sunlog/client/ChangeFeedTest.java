@@ -8,9 +8,11 @@ import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
+import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.client.transport.Responses;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,50 @@ class ChangeFeedTest extends ClientFixture {
       assertThat(pollIndexes(feed)).containsExactly(3L);
       assertThat(feed.getNextIndex()).isEqualTo(4);
     }
+  }
+
+  /** HANG-703. The replicas still answer the probes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"unauthenticated", "untrusted_certificate"})
+  void refusedCredentialsEndTheFeedOnlyOnceEveryReplicaHasRefusedThem(String reason)
+      throws Exception {
+    near.feedHandler = request -> List.of(Responses.createInvalid(reason, "refused"));
+    SunlogClient client = connectClient();
+    waitUntil(() -> client.getReachableReplicas().size() == 2);
+    waitUntilNearest(client, "near");
+    try (ChangeFeed feed = client.openChangeFeed(5)) {
+      assertThat(pollIndexes(feed)).containsExactly(5L);
+    }
+
+    far.feedHandler = near.feedHandler;
+    try (ChangeFeed feed = client.openChangeFeed(5)) {
+      assertThatThrownBy(() -> pollIndexes(feed)).hasMessageContaining(reason);
+    }
+  }
+
+  @Test
+  void seatStreamPassesAReplicaThatRefusesTheCredentials() throws Exception {
+    near.seatResponse = Responses.createInvalid("untrusted_certificate", "expired");
+    SunlogClient client = connectClient();
+    waitUntil(() -> client.getReachableReplicas().size() == 2);
+    waitUntilNearest(client, "near");
+    CompletableFuture<String> firstEvent = new CompletableFuture<>();
+    SeatStream.Listener listener =
+        new SeatStream.Listener() {
+          @Override
+          public void onUpdate(long index, SeatUpdate update) {
+            firstEvent.complete("update");
+          }
+
+          @Override
+          public void onEnd(Response cause) {
+            firstEvent.complete(cause.getReason());
+          }
+        };
+    SeatStream stream = client.openSeatStream("gala", listener);
+
+    assertThat(firstEvent.get()).isEqualTo("update");
+    stream.close();
   }
 
   @Test

@@ -54,6 +54,7 @@ final class FakeReplica implements AutoCloseable {
   volatile Function<Request, Response> handler;
 
   volatile Function<ReadLogRequest, List<Response>> feedHandler = request -> List.of();
+  volatile Response seatResponse = OK;
   volatile long commitIndex;
   volatile boolean ready = true;
 
@@ -99,6 +100,10 @@ final class FakeReplica implements AutoCloseable {
         SunlogGrpc.getExecuteMethod(), ServerCalls.asyncBidiStreamingCall(this::openStream));
     service.addMethod(
         SunlogGrpc.getStreamLogMethod(), ServerCalls.asyncServerStreamingCall(this::streamLog));
+    service.addMethod(
+        SunlogGrpc.getStreamSeatsMethod(),
+        ServerCalls.asyncServerStreamingCall(
+            (request, responses) -> responses.onNext(seatResponse)));
     for (var method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         String name = method.getBareMethodName().replaceAll("(?<=.)([A-Z])", "_$1");

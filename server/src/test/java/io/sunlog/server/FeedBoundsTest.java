@@ -138,6 +138,24 @@ class FeedBoundsTest {
     assertThat(openStream(ALL_ENTRIES).read().hasLogPage()).isTrue();
   }
 
+  /** WRONG-702. */
+  @Test
+  void logWithoutARestoreRefusesAnIndexOfARestoredOne() throws Exception {
+    var stub = SunlogGrpc.newBlockingV2Stub(fixture.connectGrpc(null));
+    var request = ReadLogRequest.newBuilder().setFrom(2_899_650_661_593_306L).build();
+    var stream = stub.streamLog(request);
+    streams.add(stream);
+
+    assertThat(List.of(stub.readLog(request), stream.read()))
+        .allSatisfy(
+            response -> {
+              assertThat(response.getReason()).isEqualTo("invalid_argument");
+              assertThat(response.getMessage()).contains("a restored or recovered log");
+            });
+    assertThat(stub.readLog(request.toBuilder().setFrom(LAST_INDEX + 1000).build()).hasLogPage())
+        .isTrue();
+  }
+
   /** The count exceeds the limit of 750 streams. */
   @Test
   void cancelledIdleStreamsReleaseTheirSlots() throws Exception {

@@ -25,6 +25,12 @@ public final class Responses {
     return createUnknown("unreachable", message);
   }
 
+  /** Returns whether the replica has refused the client's credentials, or the client its. */
+  public static boolean isCredentialRefusal(Response response) {
+    String reason = response.getReason();
+    return reason.equals("unauthenticated") || reason.equals("untrusted_certificate");
+  }
+
   private static Response createResponse(Outcome outcome, String reason, String message) {
     return Response.newBuilder().setOutcome(outcome).setReason(reason).setMessage(message).build();
   }

@@ -292,6 +292,14 @@ final class FeedReader implements AutoCloseable {
     }
     long lastIndex = Math.max(response.getIndex(), node.getLastFeedIndex());
     IndexSet lostIndexes = node.getStatus().lostIndexes();
+    if (lostIndexes.ranges().isEmpty()
+        && lastIndex < IndexRanges.MIN_START_INDEX
+        && IndexRanges.isInRandomRange(from)) {
+      return Responses.createInvalid(
+          Responses.INVALID_ARGUMENT,
+          "from is %d, which is an index of a restored or recovered log, but this log ends at %d and is neither"
+              .formatted(from, lastIndex));
+    }
     IndexSet.Range lost = IndexRanges.findLostRange(lostIndexes, from, lastIndex);
     if (lost == null || (lost.first() <= from && from <= lost.last())) {
       return null;

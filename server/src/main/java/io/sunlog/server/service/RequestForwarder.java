@@ -33,10 +33,6 @@ public final class RequestForwarder implements RequestExecutor {
       Set.of(
           Responses.TIMEOUT, Responses.OVERLOADED, Responses.NO_LEADER, Responses.SESSION_EXPIRED);
 
-  /** These refusals concern the gateway, so its caller must try another. */
-  private static final Set<String> CREDENTIAL_REASONS =
-      Set.of(Responses.UNAUTHENTICATED, "untrusted_certificate");
-
   private final BiConsumer<Request, ForwardingCallback> upstream;
   private final Runnable overloadRecorder;
   private final ResponseSink sink;
@@ -143,7 +139,8 @@ public final class RequestForwarder implements RequestExecutor {
 
   /** Replaces the failures that only the upstream client has, and removes its request id. */
   public static Response translateFailure(Response response) {
-    if (CREDENTIAL_REASONS.contains(response.getReason())) {
+    // Such a refusal concerns the gateway, so its caller must try another.
+    if (io.sunlog.client.transport.Responses.isCredentialRefusal(response)) {
       return Responses.createUnknown(
               Responses.NO_LEADER,
               "this gateway's credentials do not match the replicas': " + response.getMessage())

@@ -29,6 +29,11 @@ public final class IndexRanges {
 
   private IndexRanges() {}
 
+  /** Returns whether {@code index} lies where a log continues after a restore or recovery. */
+  public static boolean isInRandomRange(long index) {
+    return MIN_START_INDEX <= index && index < MAX_START_INDEX + MIN_GAP;
+  }
+
   public static boolean hasRangeAfter(long lastIndex) {
     return lastIndex < MAX_START_INDEX - 2 * MIN_GAP;
   }
