@@ -472,6 +472,7 @@ Bugs:
 - [LOSS-262: a restarted leader discarded its intact copy of a feed record](loss-262-former-leader-discards-its-copy.md)
 - [LOSS-422: an upgrade took a missing start of the feed for expired](loss-422-upgrade-counts-a-missing-prefix-as-expired.md)
 - [WRONG-329: after a point-in-time restore, a consumer exports undone sales](wrong-329-feed-gap-hides-a-restore.md)
+- [WRONG-702: after a return from a restored cluster, a feed skipped every sale](wrong-702-feed-waits-for-a-restored-index.md)
 
 ## The inventory and manifests
 
@@ -558,6 +559,7 @@ Bugs:
 - [WRONG-486: a buyer keeps a ticket whose charge was refunded](wrong-486-checkout-keeps-a-refunded-ticket.md)
 - [OTHER-700: refused writes to events on disk made a gateway refuse a sale](other-700-limit-refusals-slow-other-requests.md)
 - [OTHER-701: without a leader, the Java client refused its own stale reads](other-701-client-refuses-stale-reads.md)
+- [HANG-703: one replica's expired certificate ended every new stream](hang-703-one-refusal-ends-streams.md)
 
 ## Deployment, upgrades, security and monitoring
 
