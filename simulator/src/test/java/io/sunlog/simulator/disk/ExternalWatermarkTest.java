@@ -187,6 +187,17 @@ class ExternalWatermarkTest {
     assertThat(recoverState(volume).damage()).isNull();
   }
 
+  /** The replica has moved to another path. The files and calls are those of the previous test. */
+  @Test
+  void directoryThatHasMovedExposesItsFormerCopy() throws IOException {
+    MemoryFileSystem moved = volume.copy();
+    moved.setDirectoryPath("memory:/clone/");
+
+    writeLog(openStorage(moved, runtimeDirectory), createVoter(2, 13), createEntries(13, 13));
+
+    assertThat(recoverState(volume).damage()).contains(ROLLBACK + " 13");
+  }
+
   @Test
   void lostTermIsARollback() throws IOException {
     MemoryFileSystem beforeVote = volume.copy();

@@ -20,17 +20,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the compressed segments of the change feed, and their key index. */
 class FeedCompressionTest {
@@ -221,12 +222,19 @@ class FeedCompressionTest {
     assertThat(harmlessCount).isGreaterThan(10);
   }
 
-  @Test
-  @ExpectedToFail(value = "OTHER-393", withExceptions = AssertionError.class)
-  void runningReplicaRewritesADamagedCopyOfAHeader() throws IOException {
-    StorageFixture fixture = writeCompressedFeed();
-    disk.flipBit(SEGMENT, 20, 0);
+  /** The scrub finds it in its daily pass, as it does a damaged record. */
+  @ParameterizedTest(name = "the first copy: {0}")
+  @ValueSource(booleans = {false, true})
+  void runningReplicaRewritesADamagedCopyOfAHeader(boolean first) throws IOException {
+    AtomicReference<Instant> now = new AtomicReference<>(Instant.EPOCH);
+    StorageOptions options =
+        new StorageOptions(512, 200_000, Long.MAX_VALUE, Duration.ofDays(30), now::get);
+    StorageFixture fixture = writeFeed(disk, options, SALE);
+    compressFeed(fixture);
+    disk.flipBit(SEGMENT, first ? 20 : disk.getFileSize(SEGMENT) - 20, 0);
+    assertThat(inspectDamage(disk.copy())).isNotEmpty();
 
+    now.set(Instant.EPOCH.plus(Duration.ofDays(1)));
     scrubFeed(fixture);
     fixture.close();
 
