@@ -14,7 +14,7 @@ import time
 import unittest
 from pathlib import Path
 
-from harness import (SUNLOG, Session, SystemTest, expect_failure, mark_slow, prepare_program, require_condition,
+from harness import (SUNLOG, Session, SystemTest, mark_slow, prepare_program, require_condition,
                      wait_until)
 
 RELEASED_PROGRAM = Path(os.environ.get("RELEASED_CHECKOUT", "")).resolve() / "sunlog"
@@ -254,7 +254,6 @@ class UpgradeTest(SystemTest):
         session.order_seat(7)
         return records
 
-    @expect_failure("HANG-372")
     def test_truncated_feed_is_served_and_backed_up_within_20_s_while_a_replica_is_down(self):
         cluster = self.start_release(settings={"log_retention": "16MiB"})
         if cluster.get_status("a-1").get("versions", {}).get("protocol", 0) >= MIN_PROTOCOL:

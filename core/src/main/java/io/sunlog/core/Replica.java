@@ -497,6 +497,13 @@ public final class Replica {
   }
 
   /**
+   * Returns the first index of the change feed, after any prefix that an earlier release deleted.
+   */
+  public long findFeedStartIndex() {
+    return feedHistory.findStartIndex();
+  }
+
+  /**
    * Returns the feed records that storage must keep for each peer. The host passes them on with
    * {@link #getRetentionIndex}.
    */

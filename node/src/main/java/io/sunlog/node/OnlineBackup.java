@@ -28,7 +28,10 @@ public final class OnlineBackup {
     try {
       node.pinFeed(feedFromIndex);
       BackupWriter writer = BackupWriter.startFile(node.captureBackup().join(), output);
-      writer.writeFeed(membership, index -> readFeedPage(node, index), Math.max(1, feedFromIndex));
+      writer.writeFeed(
+          membership,
+          index -> readFeedPage(node, index),
+          feedFromIndex > 0 ? feedFromIndex : node.getFirstFeedIndex());
       writer.finishFile();
       return writer.getLastIndex();
     } finally {

@@ -245,7 +245,7 @@ final class RunningNode implements SunlogNode {
 
   @Override
   public long getFirstFeedIndex() {
-    return storage.getFeedFirstIndex();
+    return feedAccess.getStartIndex();
   }
 
   @Override

@@ -126,6 +126,11 @@ public final class FeedHistory {
     return retention.getIndex();
   }
 
+  /** See {@link io.sunlog.core.Replica#findFeedStartIndex}. */
+  public long findStartIndex() {
+    return peerFeeds.findStartIndex(getReportedCoverage());
+  }
+
   /** See {@link io.sunlog.core.Replica#getFeedDemands}. */
   public List<FeedDemand> getDemands() {
     return demands;

@@ -30,6 +30,26 @@ final class PeerFeeds {
   }
 
   /**
+   * Returns the index at which a reader of the whole feed starts. The releases before 0.1.0 logged
+   * no retention index, so their deleted prefix is a gap. A retained record has more copies than
+   * can be absent, so a prefix that an election quorum lacks is skipped.
+   */
+  long findStartIndex(FeedCoverage own) {
+    long firstIndex = own.getFirstIndex();
+    int connectedCount = 1 + local.peers().countPeers(local.peers()::isConnected);
+    if (own.retentionIndex() > 1
+        || own.stored().containsIndex(firstIndex)
+        || connectedCount < context.getMembership().getElectionQuorum()) {
+      return firstIndex;
+    }
+    IndexSet reachable =
+        getReachableIndexes()
+            .withIndexes(own.stored())
+            .intersectWith(IndexSet.ofRange(firstIndex, own.lastIndex()));
+    return reachable.isEmpty() ? firstIndex : reachable.ranges().getFirst().first();
+  }
+
+  /**
    * Returns those of {@code indexes} that a connected peer stores, but that the tolerated failures
    * could destroy. A peer whose limits exclude an index will not fetch it, and so does not lack it.
    */

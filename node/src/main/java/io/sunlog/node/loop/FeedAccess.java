@@ -23,6 +23,7 @@ public final class FeedAccess {
   private final Queue<Read> queuedReads = new ConcurrentLinkedQueue<>();
   private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
   private volatile long pinnedIndex = Long.MAX_VALUE;
+  private volatile long startIndex = 1;
   private volatile boolean closed;
 
   public FeedAccess(Storage storage) {
@@ -32,6 +33,13 @@ public final class FeedAccess {
   /** Sets the argument of {@link Replica#exchangeFeedPins}. */
   public void pinFeed(long fromIndex) {
     pinnedIndex = fromIndex;
+  }
+
+  /**
+   * Returns {@link Replica#findFeedStartIndex}, or a later index that storage has reached since.
+   */
+  public long getStartIndex() {
+    return Math.max(startIndex, storage.getFeedFirstIndex());
   }
 
   /** Waits for {@link Replica#readFeedFromPeer}. Returns no records if the replica stops. */
@@ -64,6 +72,7 @@ public final class FeedAccess {
     storage.setFeedDemands(replica.getFeedDemands());
     storage.setFeedRetentionIndex(replica.getRetentionIndex());
     replica.setFeedCoverage(storage.getFeedCoverage());
+    startIndex = replica.findFeedStartIndex();
   }
 
   void close() {

@@ -333,6 +333,10 @@ final class ReplicaProcess implements Effects {
     pinnedFeedIndex = fromIndex;
   }
 
+  long findFeedStartIndex() {
+    return replica.findFeedStartIndex();
+  }
+
   FeedCoverage getFeedCoverage() {
     return storage.getFeedCoverage();
   }

@@ -135,6 +135,10 @@ public final class SimulatedReplica {
     getRunningProcess().interceptQueries(interceptor);
   }
 
+  public long findFeedStartIndex() {
+    return getRunningProcess().findFeedStartIndex();
+  }
+
   public FeedCoverage getFeedCoverage() {
     return getRunningProcess().getFeedCoverage();
   }

@@ -380,6 +380,31 @@ class FeedHistoryTest extends Scenario {
     assertThat(readSale(LONDON_1)).isInstanceOf(FeedReadResult.Compacted.class);
   }
 
+  /** HANG-372. No retention index says that the first segment was deleted. */
+  @Test
+  void feedStartsAfterAPrefixThatAnElectionQuorumLacks() throws IOException {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    for (int replica : getReplicasExcept(SEOUL)) {
+      getReplica(replica).getFileSystem().deleteFile("feed-0000000000000000001");
+    }
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
+    cluster.runFor(ofSeconds(2));
+    assertThat(getReplica(LONDON_1).findFeedStartIndex()).isEqualTo(1);
+
+    getReplica(TOKYO_1).startProcess();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getCoverage(LONDON_1).getGaps().containsIndex(1)).isTrue();
+    assertThat(getReplica(LONDON_1).findFeedStartIndex())
+        .isEqualTo(getCoverage(LONDON_1).stored().ranges().getFirst().first());
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(2));
+    assertThat(getReplica(LONDON_1).findFeedStartIndex()).isEqualTo(1);
+  }
+
   @Test
   void peersKeepTheGapOfAPinnedFeedUntilThePinEnds() {
     builder.setSegmentBytes(1024).setFeedRetentionBytes(20L * SNAPSHOT_INTERVAL_BYTES);
