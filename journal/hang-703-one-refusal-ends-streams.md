@@ -10,4 +10,4 @@ Found by an independent tester of the clients (a model), on real processes.
 
 The TypeScript client already passes a replica whose handshake fails. It ends a stream at one `unauthenticated`, which the documented order of a token's rotation avoids.
 
-**Tests.** `ChangeFeedTest.refusedCredentialsEndTheFeedOnlyOnceEveryReplicaHasRefusedThem` and `seatStreamPassesAReplicaThatRefusesTheCredentials`.
+**Tests.** `ChangeFeedTest.refusedCredentialsEndTheFeedOnlyOnceEveryReplicaHasRefusedThem` and `SeatStreamFailoverTest.passesAReplicaThatRefusesTheCredentials`.

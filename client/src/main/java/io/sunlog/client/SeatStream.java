@@ -27,6 +27,12 @@ public final class SeatStream implements AutoCloseable {
   /** A current replica sends something every 3 s, and answers a new stream within 5 s. */
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
+  /**
+   * The wait for a first response if another replica is reachable, and none has failed yet. It
+   * leaves that one time to answer before a gateway ends its streams, after 5 s.
+   */
+  private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
   private final SunlogClient client;
@@ -130,7 +136,9 @@ public final class SeatStream implements AutoCloseable {
     if (client.isClosed()) {
       close();
     } else if (attempt != null) {
-      if (System.nanoTime() - attempt.lastBytesNanos > SILENCE_TIMEOUT_NANOS
+      boolean leavesEarly = !attempt.hasBytes && failedEndpoints.isEmpty() && reachable.size() > 1;
+      long timeoutNanos = leavesEarly ? OPENING_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS;
+      if (System.nanoTime() - attempt.lastBytesNanos > timeoutNanos
           || (!reachable.isEmpty() && !reachable.contains(attempt.endpoint))) {
         attempt.onResponse(Responses.createUnreachable(attempt.endpoint + " sent no update"));
       }
@@ -170,6 +178,7 @@ public final class SeatStream implements AutoCloseable {
     final Endpoint endpoint;
     final SeatConnection connection;
     long lastBytesNanos = System.nanoTime();
+    boolean hasBytes;
 
     Attempt(Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -179,6 +188,7 @@ public final class SeatStream implements AutoCloseable {
     @Override
     public void onSocketBytes() {
       lastBytesNanos = System.nanoTime();
+      hasBytes = true;
     }
 
     @Override

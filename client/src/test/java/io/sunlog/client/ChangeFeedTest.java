@@ -8,11 +8,9 @@ import io.sunlog.api.v1.LogEntry;
 import io.sunlog.api.v1.LogPage;
 import io.sunlog.api.v1.ReadLogRequest;
 import io.sunlog.api.v1.Response;
-import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.client.transport.Responses;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,31 +72,6 @@ class ChangeFeedTest extends ClientFixture {
     try (ChangeFeed feed = client.openChangeFeed(5)) {
       assertThatThrownBy(() -> pollIndexes(feed)).hasMessageContaining(reason);
     }
-  }
-
-  @Test
-  void seatStreamPassesAReplicaThatRefusesTheCredentials() throws Exception {
-    near.seatResponse = Responses.createInvalid("untrusted_certificate", "expired");
-    SunlogClient client = connectClient();
-    waitUntil(() -> client.getReachableReplicas().size() == 2);
-    waitUntilNearest(client, "near");
-    CompletableFuture<String> firstEvent = new CompletableFuture<>();
-    SeatStream.Listener listener =
-        new SeatStream.Listener() {
-          @Override
-          public void onUpdate(long index, SeatUpdate update) {
-            firstEvent.complete("update");
-          }
-
-          @Override
-          public void onEnd(Response cause) {
-            firstEvent.complete(cause.getReason());
-          }
-        };
-    SeatStream stream = client.openSeatStream("gala", listener);
-
-    assertThat(firstEvent.get()).isEqualTo("update");
-    stream.close();
   }
 
   @Test

@@ -54,7 +54,7 @@ final class FakeReplica implements AutoCloseable {
   volatile Function<Request, Response> handler;
 
   volatile Function<ReadLogRequest, List<Response>> feedHandler = request -> List.of();
-  volatile Response seatResponse = OK;
+  volatile List<Response> seatResponses = List.of(OK);
   volatile long commitIndex;
   volatile boolean ready = true;
 
@@ -103,7 +103,7 @@ final class FakeReplica implements AutoCloseable {
     service.addMethod(
         SunlogGrpc.getStreamSeatsMethod(),
         ServerCalls.asyncServerStreamingCall(
-            (request, responses) -> responses.onNext(seatResponse)));
+            (request, responses) -> seatResponses.forEach(responses::onNext)));
     for (var method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         String name = method.getBareMethodName().replaceAll("(?<=.)([A-Z])", "_$1");
