@@ -1,12 +1,20 @@
 # OTHER-383: the controller does not see a sale whose replicas proxy
 
-**Open.** No fix has been attempted. **Found by** an independent tester (a model), on nine processes.
+**Fixed** for a proxied sale. The catalog is open. **Found by** an independent tester (a model), on nine processes.
 
 **Symptom.** Only the links between the leader in Tokyo and Frankfurt are cut. After 90 s of a lone sale in Frankfurt the leader had not moved, a write took 260 to 390 ms instead of 45, and `controller explain` showed no demand there.
 In the test bed's [seed 5051](independent-test-outages-and-controller.md), a sale with 77% of the clients never gets the leader, without any fault.
 
 **Causes.** Demand travels only in a replica's own messages to the leader, and `GatewayMeter` sets a silent replica's rates to zero. In the seed, a catalog with 5 to 10% of the writes probably stays a sale once it has opened.
 
-**Suggested fix.** Let a proxy report the load that it executes under the origin's id.
+**Fix.** A follower answers the leader's heartbeat with a `RelayedReport` for each peer that it reaches and the leader does not. That has the peer's counters, so the controller needs no new input. It also carries the clock for [OTHER-384](other-384-old-clock-readings-delay-sales.md).
+A proxy that reports what it executes would miss the refused requests, and split one gateway's counters at each change of proxy.
 
-**Test.** `ProxiedDemandTest.leaderMovesToASaleWhoseReplicasProxy` is expected to fail, and its control without the cuts passes. The seed has no test.
+Two things had to follow:
+
+- The first version returned to the last direct heartbeat once the relays stopped. The counters then fell, which `OverloadTracker` reads as an overload. The later report now always wins.
+- The model charged 2,000 ms for a gateway without a link to the leader. Now that such demand is visible, 5% of it would have outweighed a sale. It charges the detour through the nearest peer, plus 100 ms.
+
+**Cost.** One new message of protocol 5: in a partial partition, ten a second from each follower for each cut peer. The demand of a replica two hops from the leader stays unseen.
+
+**Test.** `ProxiedDemandTest.leaderMovesToASaleWhoseReplicasProxy`.

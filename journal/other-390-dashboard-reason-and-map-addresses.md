@@ -15,6 +15,7 @@ The banner of a replica that does not answer began with the browser's error. It 
 The map showed no cancellation, which the stream does not carry. It now reads the event without its sections, as a stale read, with each snapshot and every 30 s: 3,300 reads a second for 100,000 maps. A field in the stream would show it at once, but is a new feature of the API.
 `SeatMapPageTest.showsThatTheEventIsCancelled` and `openPageShowsALaterCancellation` test it.
 
-Open, each with a test that is expected to fail: The dashboard can advise about links for half a second after a kill, and shows the quorum as it alternates between equally near followers.
+The diagnosis advised about links for half a second after a kill or a restart, as distant peers notice that later than near ones. It now does so only once the reports have disagreed for 1 s (`FailedLinks`), so the advice on a real cut comes that much later.
+The shown quorum alternated between equally near followers. Delays within 2 ms plus 10% of the quorum's last one now count as equal, and the leader and then the first in the configuration is shown. A difference right at that margin can still alternate, as the page keeps no state. `IncidentReportTest` has both.
 
 **Tests.** `DashboardTest.reasonOfAMoveNamesTheDemandAtTheNewLeader`, `DashboardTest.pageFollowsTheClusterFromItsStartToItsEnd` and `SeatMapPageTest.skipsAWrongPathAndAcceptsAnAddressAsAnAddressBarShowsIt`.

@@ -15,6 +15,9 @@ final class LatencyModel {
   /** The latency charged for an unreachable or unhealthy replica. */
   static final double UNREACHABLE_MS = 2000;
 
+  /** Charged beyond a proxy's detour, as a gateway that is cut from the leader is not ready. */
+  private static final double PROXY_PENALTY_MS = 100;
+
   /** A smaller saving is jitter, and justifies no grant. */
   private static final double MIN_READ_SAVING_MS = 1;
 
@@ -32,6 +35,9 @@ final class LatencyModel {
   private final boolean offersEnabled;
   private final double[] syncTimes;
   private final double[][] roundTrips;
+
+  /** The round trip of a gateway's requests to each leader, which may need a proxy. */
+  private final double[][] requestRoundTrips;
 
   /** For each replica, the ascending times at which replies to its probe arrive. */
   private final double[][] replyTimes;
@@ -67,6 +73,29 @@ final class LatencyModel {
       Arrays.sort(replyTimes[source]);
       Arrays.sort(acknowledgementTimes[source]);
     }
+    requestRoundTrips = new double[count][count];
+    for (int source = 0; source < count; source++) {
+      int gateway = source;
+      Arrays.setAll(requestRoundTrips[gateway], leader -> predictRoute(gateway, leader, replicas));
+    }
+  }
+
+  /** A gateway without a link to {@code leader} uses its nearest peer that has one. */
+  private double predictRoute(int gateway, int leader, List<ReplicaObservation> replicas) {
+    double routeMs = roundTrips[gateway][leader];
+    if (routeMs < UNREACHABLE_MS) {
+      return routeMs;
+    }
+    double nearestMs = UNREACHABLE_MS;
+    for (int proxy = 0; proxy < roundTrips.length; proxy++) {
+      if (replicas.get(proxy).healthy()
+          && roundTrips[proxy][leader] < UNREACHABLE_MS
+          && roundTrips[gateway][proxy] < nearestMs) {
+        nearestMs = roundTrips[gateway][proxy];
+        routeMs = nearestMs + roundTrips[proxy][leader] + PROXY_PENALTY_MS;
+      }
+    }
+    return routeMs;
   }
 
   double getRoundTrip(int source, int target) {
@@ -78,7 +107,7 @@ final class LatencyModel {
   }
 
   double predictWrite(int gateway, int leader, int replicationQuorum) {
-    return roundTrips[gateway][leader] + predictCommit(leader, replicationQuorum);
+    return requestRoundTrips[gateway][leader] + predictCommit(leader, replicationQuorum);
   }
 
   /** As {@link #predictWrite}, but a gateway other than the first two holders may commit it. */
@@ -123,7 +152,7 @@ final class LatencyModel {
         strategy == ReadStrategy.LEASE
             ? membership.getLeaseConfirmationQuorum()
             : membership.getTermConfirmationQuorum();
-    return Math.max(roundTrips[gateway][leader], replyTimes[gateway][confirmationCount - 1]);
+    return Math.max(requestRoundTrips[gateway][leader], replyTimes[gateway][confirmationCount - 1]);
   }
 
   /** Returns the latency of a read at {@code holder} that a lease confirms. */

@@ -24,6 +24,7 @@ import io.sunlog.core.state.durable.TermState;
 import io.sunlog.core.state.peer.PeerTable;
 import io.sunlog.core.state.peer.ReportedLogTimes;
 import io.sunlog.core.transfer.SnapshotOfferGate;
+import io.sunlog.core.tuning.Observation;
 import java.util.Objects;
 
 /** Sends this replica's heartbeats, answers those of its peers, and records what they report. */
@@ -114,6 +115,47 @@ record HeartbeatExchange(
             leaderRole.renewGrants(),
             computeUnreachableLogTime(heartbeat),
             context.getWallTimeMillis()));
+    if (heartbeat.leaderLogTimeMillis() != 0
+        && peers.getVersions(sender).supported().protocol()
+            >= Message.RelayedReport.FIRST_PROTOCOL) {
+      relayReports(sender, senderBootId, heartbeat);
+    }
+  }
+
+  /** Gives {@code leader} the wall clocks and the demand of the peers that it does not reach. */
+  private void relayReports(int leader, long leaderBootId, Message.Heartbeat heartbeat) {
+    for (int peer = 0; peer < context.getReplicaCount(); peer++) {
+      Message.Heartbeat report = peers.getLastHeartbeat(peer);
+      if (heartbeat.roundTripMicros()[peer] == Observation.UNREACHABLE
+          && report != null
+          && peers.isConnected(peer)) {
+        context.sendMessage(
+            leader,
+            new Message.RelayedReport(
+                leaderBootId,
+                heartbeat.sentNanos() - 1000L * peers.getRoundTripMicros(peer),
+                peer,
+                peers.getBootId(peer),
+                context
+                    .getMedianWallClock()
+                    .readLowerBound(peer, context.getWallTimeMillis(), context.getTime()),
+                report.telemetry().load()));
+      }
+    }
+  }
+
+  void handleRelayedReport(Message.RelayedReport report) {
+    if (report.requesterBootId() == context.getBootId()) {
+      recordWallTime(report.replica(), report.wallTimeMillis(), report.sentNanos());
+      reporter.tuner().receiveRelayedReport(report);
+    }
+  }
+
+  private void recordWallTime(int peer, long wallTimeMillis, long sentNanos) {
+    context
+        .getMedianWallClock()
+        .recordReply(
+            peer, wallTimeMillis, sentNanos, context.getWallTimeMillis(), context.getTime());
   }
 
   /** Only a leader has a bound for every replica, from the commit of its first entry on. */
@@ -128,9 +170,7 @@ record HeartbeatExchange(
       peers.recordReply(sender, reply);
       ClockSample sample = new ClockSample(senderBootId, reply.replierNanos(), reply.sentNanos());
       context.getLogClock().recordReply(sender, sample, context.getNowNanos());
-      context
-          .getMedianWallClock()
-          .recordReply(sender, reply.wallTimeMillis(), reply.sentNanos(), context.getTime());
+      recordWallTime(sender, reply.wallTimeMillis(), reply.sentNanos());
       if (!recovery.getEpochGuard().sharesHistoryWith(sender)) {
         return;
       }
@@ -204,6 +244,7 @@ record HeartbeatExchange(
       log.recordLeaderTimeAt(log.getLastPosition(), log.getConfirmedLogTimeMillis());
     }
     recovery.getWitnesses().recordSentHeartbeat(heartbeat);
+    peers.compareLinkReports(terms.getLeader());
     peers.recordOwnLoad(heartbeat.telemetry().load());
     leases.recordHeartbeat(leaderRole.renewGrants());
   }

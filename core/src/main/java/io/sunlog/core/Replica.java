@@ -261,6 +261,7 @@ public final class Replica {
             context,
             local,
             recovery,
+            applier,
             router,
             leaderRole.getProposals(),
             reads,
@@ -828,6 +829,8 @@ public final class Replica {
         }
       }
       case Message.LinkProbeMessage probe -> leaderRole.handleLinkProbeMessage(sender, probe);
+      case Message.ProxyOffer offer -> gateway.handleProxyOffer(sender, offer);
+      case Message.RelayedReport report -> heartbeats.handleRelayedReport(report);
       case Message.DemandReport report -> tuner.receiveScopeDemand(sender, report.demand());
       case Message.Propose propose -> leaderRole.receiveProposals(sender, propose);
       case Message.ReadMessage read -> reads.handleMessage(sender, senderBootId, read);

@@ -74,7 +74,7 @@ record Reporter(
         recovery.getBootstrap().isDurablyPermitted(),
         local.disk().isStalled(),
         candidate.isElectable(),
-        isOfferingService(),
+        isOfferingService() && !router.avoidsLeaderLink(),
         local.slowReplicas().isSlow(context.getSelf()),
         candidate.getCandidacy().leaderDistanceMillis(),
         local.peers().findBestCandidacy(Message.Heartbeat::electable),
@@ -115,6 +115,7 @@ record Reporter(
             : local.terms().getLeader(),
         leaderRole.getHandoffTarget(),
         router.getProxy(),
+        router.isLeaderLinkLossy(),
         isOfferingService()
             && applier.getState().getTerm() == local.terms().getTerm()
             && !feedHistory.isRestoringCopies()
@@ -191,6 +192,7 @@ record Reporter(
     if (replica == context.getSelf()) {
       return new ReplicaStatus.PeerStatus(
           true,
+          local.peers().hasFailedLink(replica),
           recovery.isVoter(),
           0,
           0,
@@ -202,6 +204,7 @@ record Reporter(
     long reportedIndex = heartbeat == null ? 0 : heartbeat.lastPosition().index();
     return new ReplicaStatus.PeerStatus(
         peers.isConnected(replica),
+        peers.hasFailedLink(replica),
         heartbeat != null && heartbeat.voterState() == VoterState.VOTER,
         peers.getRoundTripMicros(replica),
         peers.getLastRoundTripMicros(replica),

@@ -100,6 +100,7 @@ final class ManualNode implements SunlogNode {
         -1,
         -1,
         -1,
+        /* leaderLinkLossy= */ false,
         false,
         Drain.Phase.NONE,
         new QuorumConfiguration(1, 1),
@@ -122,7 +123,7 @@ final class ManualNode implements SunlogNode {
         new MemoryUse(0, 0, null, 0),
         List.of(),
         List.of(VersionReport.NONE),
-        List.of(new ReplicaStatus.PeerStatus(true, false, 0, 0, 0, null)));
+        List.of(new ReplicaStatus.PeerStatus(true, false, false, 0, 0, 0, null)));
   }
 
   @Override

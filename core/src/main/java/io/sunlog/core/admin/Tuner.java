@@ -18,7 +18,9 @@ import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,6 +37,17 @@ public final class Tuner {
 
   private record Report(int gateway, ScopeDemand demand) {}
 
+  private record PeerLoad(long bootId, GatewayLoad load, long arrivalNanos) {
+    static PeerLoad selectLater(PeerLoad first, PeerLoad second) {
+      long leadNanos =
+          first.bootId == second.bootId
+              ? second.load.sampleNanos() - first.load.sampleNanos()
+              : second.arrivalNanos - first.arrivalNanos;
+      return leadNanos > 0 ? second : first;
+    }
+  }
+
+  private final Map<Integer, PeerLoad> relayedLoads = new HashMap<>();
   private final ArrayDeque<Report> reports = new ArrayDeque<>();
   private final ReplicaContext context;
   private final LocalState local;
@@ -155,6 +168,13 @@ public final class Tuner {
     }
   }
 
+  public void receiveRelayedReport(Message.RelayedReport report) {
+    relayedLoads.merge(
+        report.replica(),
+        new PeerLoad(report.bootId(), report.load(), context.getNowNanos()),
+        PeerLoad::selectLater);
+  }
+
   public ExportedState getLatestState() {
     return new ExportedState(
         latestState.encoded(), latestState.exportNanos(), sales.listPendingSales());
@@ -216,17 +236,34 @@ public final class Tuner {
   private Observation.ReplicaObservation observePeer(int peer, boolean eligibleLeader) {
     PeerView peers = local.peers();
     Message.Heartbeat heartbeat = peers.getLastHeartbeat(peer);
+    PeerLoad latest = findLatestLoad(peer);
     if (heartbeat == null) {
       int[] roundTrips = new int[context.getReplicaCount()];
       Arrays.fill(roundTrips, Observation.UNREACHABLE);
-      return new Observation.ReplicaObservation(0, false, false, roundTrips, 0, GatewayLoad.NONE);
+      return new Observation.ReplicaObservation(
+          latest.bootId(), false, false, roundTrips, 0, latest.load());
     }
     return new Observation.ReplicaObservation(
-        peers.getBootId(peer),
+        latest.bootId(),
         peers.isHealthy(peer),
         eligibleLeader && !local.slowReplicas().hasLateResponses(peer),
         heartbeat.roundTripMicros(),
         heartbeat.syncMicros(),
-        heartbeat.telemetry().load());
+        latest.load());
+  }
+
+  /** Returns the later of the direct and the relayed report, so that no counter falls. */
+  private PeerLoad findLatestLoad(int peer) {
+    Message.Heartbeat heartbeat = local.peers().getLastHeartbeat(peer);
+    PeerLoad relayed = relayedLoads.get(peer);
+    if (heartbeat == null) {
+      return relayed == null ? new PeerLoad(0, GatewayLoad.NONE, 0) : relayed;
+    }
+    PeerLoad direct =
+        new PeerLoad(
+            local.peers().getBootId(peer),
+            heartbeat.telemetry().load(),
+            context.getNowNanos() - local.peers().getHeartbeatAgeNanos(peer));
+    return relayed == null ? direct : PeerLoad.selectLater(direct, relayed);
   }
 }

@@ -14,6 +14,9 @@ import io.sunlog.core.model.support.Limits;
  *
  * <p>A flow is the writes of one kind from one client. The first of a flow in each second may use a
  * small reserve beyond the limits, so that other flows cannot starve it.
+ *
+ * <p>The writes of {@link BlockedGrants} count toward the memory bounds, and toward a small limit
+ * of their own instead of the detector's.
  */
 final class AdmissionGate {
   /** The work of a request, in addition to one unit for each byte. */
@@ -24,6 +27,12 @@ final class AdmissionGate {
 
   /** The reserve of one scan interval. */
   private static final int RESERVE_WORK = 4096;
+
+  /** The leader examines each blocked write again ten times a second. */
+  private static final long MAX_BLOCKED_WORK = 256 << 10;
+
+  /** Blocked writes get at most this part of the bound on the count. */
+  private static final int BLOCKED_COUNT_DIVISOR = 4;
 
   private static final int SCANS_PER_PERIOD = 10;
   private static final int FLOW_SLOT_COUNT = 1 << 16;
@@ -40,6 +49,10 @@ final class AdmissionGate {
   private volatile int pendingCount;
   private volatile long pendingBytes;
   private long pendingWriteWork;
+
+  // The blocked writes are no part of the three fields above.
+  private volatile int blockedCount;
+  private volatile long blockedBytes;
 
   AdmissionGate(Limits limits) {
     maxCount =
@@ -58,7 +71,16 @@ final class AdmissionGate {
   boolean hasRoom(int openCount, long openBytes) {
     int count = pendingCount + openCount;
     long sizeBytes = pendingBytes + openBytes;
-    return count < maxCount && sizeBytes < maxBytes && computeWork(count, sizeBytes) < maxWork;
+    return count + blockedCount < maxCount
+        && sizeBytes + blockedBytes < maxBytes
+        && computeWork(count, sizeBytes) < maxWork;
+  }
+
+  /** A blocked write needs this in addition to {@link #hasRoom}. */
+  boolean hasRoomForBlockedWrite(int openCount, long openBytes) {
+    int count = blockedCount + openCount;
+    return count <= maxCount / BLOCKED_COUNT_DIVISOR
+        && computeWork(count, blockedBytes + openBytes) < MAX_BLOCKED_WORK;
   }
 
   boolean hasReserve() {
@@ -91,6 +113,13 @@ final class AdmissionGate {
     addCharge(batch, 1);
   }
 
+  /** Moves the charge of {@code batch} to the blocked writes. */
+  synchronized void blockBatch(PendingBatch batch) {
+    addCharge(batch, -1);
+    batch.markBlocked();
+    addCharge(batch, 1);
+  }
+
   synchronized void releaseBatch(PendingBatch batch) {
     addCharge(batch, -1);
     checkInvariant(
@@ -102,6 +131,10 @@ final class AdmissionGate {
 
   int getPendingCount() {
     return pendingCount;
+  }
+
+  int getBlockedCount() {
+    return blockedCount;
   }
 
   long getPendingWork() {
@@ -130,6 +163,11 @@ final class AdmissionGate {
   }
 
   private synchronized void addCharge(PendingBatch batch, int sign) {
+    if (batch.isBlocked()) {
+      blockedCount += sign * batch.getRequestCount();
+      blockedBytes += sign * batch.getSizeBytes();
+      return;
+    }
     pendingCount += sign * batch.getRequestCount();
     pendingBytes += sign * batch.getSizeBytes();
     if (batch instanceof PendingCommandBatch) {

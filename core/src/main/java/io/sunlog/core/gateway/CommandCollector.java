@@ -16,6 +16,9 @@ final class CommandCollector {
   /** Bounds the linear search for a route's batch. */
   private static final int MAX_OPEN_BATCH_COUNT = 16;
 
+  /** The route of the commands that wait for {@link BlockedGrants}. */
+  private static final long BLOCKED_ROUTE = Long.MAX_VALUE;
+
   private static final class OpenBatch {
     final long route;
     final CommandBatchBuilder builder;
@@ -45,12 +48,18 @@ final class CommandCollector {
 
   /** Adds {@code command}, or returns false if the open batches must be closed first. */
   boolean tryAddCommand(
-      Payload.ClientCommand command, long scope, OutcomeListener listener, long requestId) {
+      Payload.ClientCommand command,
+      long scope,
+      boolean blocked,
+      OutcomeListener listener,
+      long requestId) {
     long issueIndex = command.clientId().issueIndex();
     // A batch waits until the commit index reaches maxIssueIndex, which must delay no other id.
     OpenBatch batch =
         findOrOpenBatch(
-            issueIndex > intake.highestKnownCommitIndex ? -issueIndex : findRoute(command, scope));
+            issueIndex > intake.highestKnownCommitIndex
+                ? -issueIndex
+                : blocked ? BLOCKED_ROUTE : findRoute(command, scope));
     if (batch == null || !batch.builder.hasCapacityFor(command.command().length)) {
       return false;
     }

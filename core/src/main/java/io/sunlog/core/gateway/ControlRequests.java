@@ -287,14 +287,18 @@ public final class ControlRequests {
         : executor;
   }
 
-  /** A proxy executes requests itself, except those that only the leader can. */
+  /** A proxy passes on what only the leader can execute, and what follows its own offer. */
   private int chooseExecutorAsProxy(Request.Control request, int sender) {
+    if (DisasterRecovery.isRecovery(request)) {
+      return context.getSelf();
+    }
+    int executor = router.findExecutorFor(sender);
     return request instanceof Request.Administration
-            && !DisasterRecovery.isRecovery(request)
+            && executor == context.getSelf()
             && router.canActAsProxy()
             && terms.getLeader() != sender
         ? terms.getLeader()
-        : context.getSelf();
+        : executor;
   }
 
   private void executeLocally(PendingRequest pending) {

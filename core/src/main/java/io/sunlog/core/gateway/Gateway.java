@@ -3,6 +3,7 @@ package io.sunlog.core.gateway;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.consensus.leader.ProposalQueue;
+import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.GrantTable;
 import io.sunlog.core.model.message.Message;
@@ -53,6 +54,7 @@ public final class Gateway {
   private final CommandProposer proposer;
   private final LargeResults largeResults;
   private final OverloadDetector overload;
+  private final BlockedGrants blockedGrants;
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceDispatcherCheck;
   private final Mailbox<PendingBatch.Delivery> deliveries;
@@ -73,6 +75,7 @@ public final class Gateway {
       ReplicaContext context,
       LocalState local,
       Recovery recovery,
+      Applier applier,
       Router router,
       ProposalQueue proposals,
       ReadCoordinator reads,
@@ -89,6 +92,7 @@ public final class Gateway {
     proposer = new CommandProposer(context, intake, local.terms(), proposals, reads);
     largeResults = new LargeResults(context, downloader, buffers);
     overload = new OverloadDetector(context, local, intake);
+    blockedGrants = new BlockedGrants(context, local, applier);
     sinceScan = context.startStopwatch();
     sinceDispatcherCheck = context.startStopwatch();
     resendTimers = new ResendTimer[2 * context.getReplicaCount()];
@@ -101,7 +105,7 @@ public final class Gateway {
   }
 
   public int getPendingCount() {
-    return intake.gate.getPendingCount();
+    return intake.gate.getPendingCount() + intake.gate.getBlockedCount();
   }
 
   /** Takes a batch that the gate has charged. */
@@ -110,6 +114,7 @@ public final class Gateway {
     batch.arrivalNanos = context.getNowNanos();
     batch.deliveries = deliveries;
     batchesById.put(batch.id, batch);
+    detectBlockedBatch(batch);
     if (!(batch instanceof PendingQueryBatch queries
         && queries.stale
         && reads.tryExecuteStale(queries.queries))) {
@@ -123,10 +128,8 @@ public final class Gateway {
       case Message.ProxyResults reply -> {
         PendingBatch batch = batchesById.get(reply.batchId());
         if (batch != null && reply.requesterBootId() == context.getBootId()) {
-          if (ProxyReplies.reportsTimeout(reply)) {
-            router.recordTimeout(sender);
-          } else if (ProxyReplies.reportsOverload(reply) && !hasEarlierBatchAt(sender, batch)) {
-            router.recordRefusal(sender, batch instanceof PendingCommandBatch);
+          if (!batch.isBlocked()) {
+            recordProxyFailure(sender, batch, reply);
           }
           batch.getResults().deliverResults(ProxyReplies.readResults(reply));
         }
@@ -181,14 +184,14 @@ public final class Gateway {
     if (sinceScan.restartIfElapsed(SCAN_INTERVAL_NANOS)) {
       long roundTripNanos = local.peers().getLongestRoundTripNanos(context.getPeerSet());
       intake.minTokenAgeNanos = roundTripNanos + 3 * Timeouts.HEARTBEAT_INTERVAL_NANOS;
+      if (blockedGrants.scanGrants(router.isLeaderReachable())) {
+        intake.blockedScopes = blockedGrants.getScopes();
+        batchesById.values().forEach(this::detectBlockedBatch);
+      }
       handleOverdueBatches(
           Math.min(2 * roundTripNanos + RESEND_ALLOWANCE_NANOS, Timeouts.RESEND_INTERVAL_NANOS));
       collectResults();
-      long oldestAgeNanos =
-          batchesById.isEmpty()
-              ? 0
-              : context.getNowNanos() - batchesById.firstEntry().getValue().arrivalNanos;
-      overload.sampleLoad(oldestAgeNanos, router.isLeaderReachable());
+      overload.sampleLoad(findOldestAgeNanos(), router.isLeaderReachable());
     }
     overload.publishLimit(router.isLeaderReachable());
   }
@@ -234,10 +237,40 @@ public final class Gateway {
     batchesById.values().forEach(batch -> batch.getResults().completeRemaining(outcome));
   }
 
+  public void handleProxyOffer(int sender, Message.ProxyOffer offer) {
+    router.recordOffer(sender, offer);
+  }
+
   public void handleOffer(int proxy, TransferObject.ProxyResult result) {
     PendingBatch batch = batchesById.get(result.batchId());
     if (batch != null && result.requesterBootId() == context.getBootId()) {
       largeResults.handleOffer(proxy, result, batch.getResults());
+    }
+  }
+
+  private void detectBlockedBatch(PendingBatch batch) {
+    if (batch instanceof PendingCommandBatch writes
+        && !batch.isBlocked()
+        && blockedGrants.blocksBatch(writes.commands)) {
+      intake.gate.blockBatch(batch);
+    }
+  }
+
+  /** Returns the age of the oldest batch that is not blocked, or 0. */
+  private long findOldestAgeNanos() {
+    for (PendingBatch batch : batchesById.values()) {
+      if (!batch.isBlocked()) {
+        return context.getNowNanos() - batch.arrivalNanos;
+      }
+    }
+    return 0;
+  }
+
+  private void recordProxyFailure(int proxy, PendingBatch batch, Message.ProxyResults reply) {
+    if (ProxyReplies.reportsTimeout(reply)) {
+      router.recordTimeout(proxy);
+    } else if (ProxyReplies.reportsOverload(reply) && !hasEarlierBatchAt(proxy, batch)) {
+      router.recordRefusal(proxy, batch instanceof PendingCommandBatch);
     }
   }
 
@@ -255,13 +288,13 @@ public final class Gateway {
             batch ->
                 batch.attemptCount > 0
                     && batch.attemptExecutor == proxy
+                    && !batch.isBlocked()
                     && !batch.getResults().isCompleted());
   }
 
   private void admitProxiedBatch(ProxyOrigin origin, PendingBatch batch, long inheritedAgeNanos) {
-    if (batch instanceof PendingCommandBatch writes
-        ? intake.gate.admitProxiedWrites(writes.commands)
-        : intake.gate.hasRoom(0, 0)) {
+    Outcome refusal = findRefusal(batch);
+    if (refusal == null) {
       intake.gate.chargeBatch(batch);
       batch.proxyOrigin = origin;
       batch.inheritedAgeNanos = inheritedAgeNanos;
@@ -269,11 +302,19 @@ public final class Gateway {
       submitBatch(batch);
     } else {
       ProxyReplies.sendResults(
-          context,
-          largeResults,
-          origin,
-          batch.getResults().completeRemaining(RequestChannel.OVERLOADED));
+          context, largeResults, origin, batch.getResults().completeRemaining(refusal));
     }
+  }
+
+  /** Returns the outcome of the {@code proxied} batch if it has no credit, and otherwise null. */
+  private @Nullable Outcome findRefusal(PendingBatch proxied) {
+    if (!(proxied instanceof PendingCommandBatch writes)) {
+      return intake.gate.hasRoom(0, 0) ? null : RequestChannel.OVERLOADED;
+    }
+    if (blockedGrants.blocksBatch(writes.commands) && !intake.gate.hasRoomForBlockedWrite(0, 0)) {
+      return RequestChannel.BLOCKED;
+    }
+    return intake.gate.admitProxiedWrites(writes.commands) ? null : RequestChannel.OVERLOADED;
   }
 
   private void handleOverdueBatches(long resendTimeoutNanos) {
@@ -296,19 +337,41 @@ public final class Gateway {
         continue;
       }
       if (ageNanos >= Timeouts.REQUEST_TIMEOUT_NANOS - batch.inheritedAgeNanos) {
-        router.recordTimeout(batch.attemptExecutor);
-        if (batch instanceof PendingCommandBatch && batch.attemptCount > 0) {
-          overload.recordWriteTimeout();
-        }
+        recordTimeout(batch);
         batch.getResults().completeRemaining(router.createTimeoutOutcome());
       } else if (batch.attemptCount == 0
           || getResendTimer(batch).getElapsedNanos(batch, nowNanos)
               >= resendTimeoutNanos + batch.getSizeBytes() * RESEND_ALLOWANCE_NANOS_PER_BYTE) {
+        if (batch instanceof PendingCommandBatch writes && dependsOnLeaderLink(writes)) {
+          router.recordUnansweredProposal(ageNanos);
+        }
         // Another executor makes another entry, so an intact route gets a second attempt.
         boolean keepsRoute =
             batch.attemptCount == 1 && router.isPathToLeaderIntact(batch.attemptExecutor);
         sendBatch(batch, keepsRoute ? batch.attemptExecutor : chooseExecutor(batch));
       }
+    }
+  }
+
+  /**
+   * Returns whether {@code batch} depends on this replica's link to the leader alone: no grant
+   * delays it, and its gateway cannot choose another proxy.
+   */
+  private boolean dependsOnLeaderLink(PendingCommandBatch batch) {
+    return batch.attemptExecutor == context.getSelf()
+        && (batch.proxyOrigin == null || !router.reachesOtherProxy(batch.proxyOrigin.sender()))
+        && batch.barrier == null
+        && !batch.isBlocked()
+        && !blockedGrants.isAwaitingRevocation();
+  }
+
+  private void recordTimeout(PendingBatch batch) {
+    if (batch.isBlocked()) {
+      return;
+    }
+    router.recordTimeout(batch.attemptExecutor);
+    if (batch instanceof PendingCommandBatch && batch.attemptCount > 0) {
+      overload.recordWriteTimeout();
     }
   }
 
@@ -330,7 +393,10 @@ public final class Gateway {
 
   /** A batch that cannot proceed has no executor, so that it leaves as soon as it has one. */
   private int chooseExecutor(PendingBatch batch) {
-    int executor = batch.proxyOrigin == null ? route.executor() : context.getSelf();
+    int executor =
+        batch.proxyOrigin == null
+            ? route.executor()
+            : router.findExecutorFor(batch.proxyOrigin.sender());
     boolean executable =
         batch instanceof PendingCommandBatch ? route.leaderReachable() : recovery.isVoter();
     return executor == context.getSelf() && !executable ? Membership.NO_REPLICA : executor;
@@ -375,12 +441,18 @@ public final class Gateway {
       return;
     }
     long latencyNanos = context.getNowNanos() - batch.arrivalNanos;
-    overload.recordAnswers(
-        batch instanceof PendingCommandBatch,
-        AdmissionGate.computeWork(
-            results.getCount(),
-            batch.getSizeBytes() * results.getCount() / batch.getRequestCount()),
-        latencyNanos);
+    if (batch instanceof PendingCommandBatch writes
+        && results.getCount() == batch.getRequestCount()) {
+      blockedGrants.recordAnswer(writes.commands);
+    }
+    if (!batch.isBlocked()) {
+      overload.recordAnswers(
+          batch instanceof PendingCommandBatch,
+          AdmissionGate.computeWork(
+              results.getCount(),
+              batch.getSizeBytes() * results.getCount() / batch.getRequestCount()),
+          latencyNanos);
+    }
     if (batch.attemptCount > 0) {
       getResendTimer(batch).recordAnswer(batch, context.getNowNanos());
     }

@@ -39,6 +39,7 @@ public final class GatewayIntake {
   // The protocol thread publishes these. A stale value only groups requests less well.
   volatile long highestKnownCommitIndex;
   volatile long minTokenAgeNanos;
+  volatile BlockedScopes blockedScopes = BlockedScopes.NONE;
   private volatile Long2LongHashMap grantIndexesByScope = new Long2LongHashMap(DIRECT_ROUTE);
 
   volatile VersionGate versionGate = VersionGate.INITIAL;

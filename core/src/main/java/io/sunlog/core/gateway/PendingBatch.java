@@ -44,6 +44,8 @@ public abstract sealed class PendingBatch implements ResultSink
   /** The number of outcomes that the protocol thread has seen. */
   int outcomeCount;
 
+  private boolean blocked;
+
   /** Tells the protocol thread that {@code results} were delivered. */
   record Delivery(PendingBatch batch, ResultBatch results) {}
 
@@ -70,6 +72,18 @@ public abstract sealed class PendingBatch implements ResultSink
     BitSet positions = clientSink.findAbandonedPositions();
     if (!positions.isEmpty()) {
       getResults().completePositions(positions, new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+    }
+  }
+
+  /** Returns whether it has had to wait for one of the {@link BlockedGrants}. */
+  final boolean isBlocked() {
+    return blocked;
+  }
+
+  final void markBlocked() {
+    blocked = true;
+    if (clientSink instanceof Waiters waiters) {
+      waiters.markBlocked();
     }
   }
 

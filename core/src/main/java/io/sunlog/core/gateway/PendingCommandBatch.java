@@ -51,7 +51,8 @@ public final class PendingCommandBatch extends PendingBatch {
 
   @Override
   Message createProxyMessage(long nowNanos) {
-    return new Message.ProxyCommands(id, commands, maxIssueIndex, nowNanos - arrivalNanos);
+    return new Message.ProxyCommands(
+        id, commands, maxIssueIndex, nowNanos - arrivalNanos + inheritedAgeNanos);
   }
 
   @Override

@@ -3,11 +3,13 @@ package io.sunlog.core.gateway;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.OutcomeListener;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.statemachine.StateMachine;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,16 @@ import org.jspecify.annotations.Nullable;
 public final class RequestChannel {
   static final Outcome.Unknown OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
 
+  /** For an excess of blocked writes. After {@link #OVERLOADED}, a client limits all requests. */
+  static final Outcome.Unknown BLOCKED = new Outcome.Unknown(Outcome.Reason.TIMEOUT);
+
   private static final Outcome.Unknown NO_LEADER = new Outcome.Unknown(Outcome.Reason.NO_LEADER);
 
   private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
 
   private final GatewayIntake intake;
   private final StateMachine scopeMachine;
+  private final Function<byte[], long[]> splitScopeLister;
   private final ChannelHost host;
   private final ResultDispatcher dispatcher;
   private final CommandCollector commands;
@@ -43,6 +49,7 @@ public final class RequestChannel {
   public RequestChannel(GatewayIntake intake, StateMachine scopeMachine, ChannelHost host) {
     this.intake = intake;
     this.scopeMachine = scopeMachine;
+    splitScopeLister = command -> SplitScopes.listScopes(scopeMachine, command);
     this.host = host;
     dispatcher = new ResultDispatcher(intake, host);
     commands = new CommandCollector(intake, dispatcher, scopeMachine);
@@ -90,6 +97,14 @@ public final class RequestChannel {
       return notEnabled;
     }
     scheduleFlush();
+    long scope = computeScope(request);
+    boolean blocked =
+        request instanceof Request.Write(Payload.ClientCommand command)
+            && intake.blockedScopes.blocksCommand(command.command(), scope, splitScopeLister);
+    if (blocked && !intake.gate.hasRoomForBlockedWrite(openCount, openBytes)) {
+      recordFailure(BLOCKED);
+      return BLOCKED;
+    }
     if (request instanceof Request.Read read && read.stale()) {
       if (!intake.staleReadLimit.admitsRead(openCount, openBytes)) {
         recordCallerRefusal();
@@ -101,16 +116,16 @@ public final class RequestChannel {
       recordRefusal(request instanceof Request.Write, refusal);
       return refusal;
     }
-    long scope = computeScope(request);
     if (request instanceof Request.Write(Payload.ClientCommand command)
         && !coldCharge.admitWrite(command.command(), scope)) {
       recordCallerRefusal();
       return OVERLOADED;
     }
-    if (!tryCollectRequest(request, scope, listener, requestId)) {
+    if (!tryCollectRequest(request, scope, blocked, listener, requestId)) {
       closeBatches();
       checkInvariant(
-          tryCollectRequest(request, scope, listener, requestId), "an empty batch is full");
+          tryCollectRequest(request, scope, blocked, listener, requestId),
+          "an empty batch is full");
     }
     openCount++;
     openBytes += sizeBytes;
@@ -140,8 +155,12 @@ public final class RequestChannel {
 
   /** Counts a read or write that the caller has refused itself as failed, but not as demand. */
   public void recordCallerRefusal() {
+    recordFailure(OVERLOADED);
+  }
+
+  private void recordFailure(Outcome.Unknown outcome) {
     intake.loadMeter.recordOutcomes(0, 0, 1);
-    host.recordUnknownOutcome(OVERLOADED);
+    host.recordUnknownOutcome(outcome);
   }
 
   private boolean admitRequest(Request request) {
@@ -168,9 +187,9 @@ public final class RequestChannel {
   }
 
   private boolean tryCollectRequest(
-      Request request, long scope, OutcomeListener listener, long requestId) {
+      Request request, long scope, boolean blocked, OutcomeListener listener, long requestId) {
     return request instanceof Request.Write(Payload.ClientCommand command)
-        ? commands.tryAddCommand(command, scope, listener, requestId)
+        ? commands.tryAddCommand(command, scope, blocked, listener, requestId)
         : queries.tryAddRead((Request.ReadRequest) request, scope, listener, requestId);
   }
 

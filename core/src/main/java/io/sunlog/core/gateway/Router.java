@@ -41,6 +41,8 @@ public final class Router {
   private final Recovery recovery;
   private final Applier applier;
   private final LeaderRole leaderRole;
+  private final ProposalLossDetector lossDetector;
+  private final ProxyOffers offers;
 
   // The replica is in sync if it commits each sampled commit index within the contact timeout,
   // and applies it within MAX_EXECUTION_LAG_NANOS.
@@ -78,6 +80,8 @@ public final class Router {
     this.local = local;
     this.recovery = recovery;
     this.applier = applier;
+    lossDetector = new ProposalLossDetector(context, local);
+    offers = new ProxyOffers(context, local.peers());
     sinceSample = context.createStopwatch();
     sinceProxyChange = context.createStopwatch();
     sinceFirstRefusal = context.createStopwatch();
@@ -91,6 +95,39 @@ public final class Router {
         && !hasMissedCommits()
         && !local.slowReplicas().hasSlowLinkTo(leader)
         && hasLeaderContact();
+  }
+
+  /** Returns whether writes have recently not reached the leader, although heartbeats do. */
+  public boolean isLeaderLinkLossy() {
+    return lossDetector.isLinkLossy();
+  }
+
+  /** Returns whether this replica has a proxy because of {@link #isLeaderLinkLossy}. */
+  public boolean avoidsLeaderLink() {
+    return proxy != Membership.NO_REPLICA && isLeaderLinkLossy();
+  }
+
+  /** Takes the age of a batch of writes that this replica is about to propose again. */
+  void recordUnansweredProposal(long ageNanos) {
+    lossDetector.recordUnansweredProposal(ageNanos, applier.getAppliedIndex());
+  }
+
+  void recordOffer(int sender, Message.ProxyOffer offer) {
+    offers.recordOffer(sender, offer);
+  }
+
+  /** Returns the replica that executes the requests which {@code sender} has proxied here. */
+  int findExecutorFor(int sender) {
+    return proxy != Membership.NO_REPLICA && offers.needsPath(sender, proxy)
+        ? proxy
+        : context.getSelf();
+  }
+
+  /** Returns whether {@code peer} reaches a serving follower other than this replica. */
+  boolean reachesOtherProxy(int peer) {
+    int proxies =
+        local.peers().findPeers(other -> other != local.terms().getLeader() && canProxy(other));
+    return local.peers().isConnected(peer, heartbeat -> ProxyOffers.reachesAny(heartbeat, proxies));
   }
 
   /** Returns the pager of this replica's state, or null if that is not paged. */
@@ -219,9 +256,12 @@ public final class Router {
     int leader = local.terms().getLeader();
     if (executor == context.getSelf()) {
       return leader == executor
-          || (leader != Membership.NO_REPLICA && local.peers().isConnected(leader));
+          || (leader != Membership.NO_REPLICA
+              && local.peers().isConnected(leader)
+              && !avoidsLeaderLink());
     }
     return canProxy(executor)
+        || offers.hasOffer(executor)
         || (leader != Membership.NO_REPLICA
             && local
                 .peers()
@@ -233,7 +273,12 @@ public final class Router {
   void advanceTime() {
     updateLag();
     int earlierProxy = proxy;
-    if (isServing() || local.terms().getLeader() == context.getSelf()) {
+    if (isServing() && isLeaderLinkLossy()) {
+      // The direct link still carries reads and small writes, so it beats any other proxy.
+      if (proxy == Membership.NO_REPLICA || !isPreferredProxy(proxy)) {
+        proxy = local.peers().findNearestPeer(this::isPreferredProxy);
+      }
+    } else if (isServing() || local.terms().getLeader() == context.getSelf()) {
       proxy = Membership.NO_REPLICA;
       failedProxies = ReplicaSets.EMPTY;
     } else if (proxy == Membership.NO_REPLICA
@@ -241,6 +286,8 @@ public final class Router {
         : !isPreferredProxy(proxy)) {
       proxy = chooseProxy();
     }
+    lossDetector.advanceTime(proxy == Membership.NO_REPLICA && isServing());
+    offers.sendOffers(proxy);
     if (proxy != earlierProxy) {
       sinceProxyChange.restart();
       proxyRefusing = false;
@@ -324,16 +371,17 @@ public final class Router {
    */
   private boolean isLastResortProxy(int peer) {
     return !(recovery.isVoter() && hasLeaderContact())
-        && local
-            .peers()
-            .isConnected(
-                peer,
-                heartbeat -> {
-                  int leader = heartbeat.leader();
-                  return heartbeat.electable()
-                      && leader != Membership.NO_REPLICA
-                      && heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE;
-                });
+        && (offers.hasOffer(peer)
+            || local
+                .peers()
+                .isConnected(
+                    peer,
+                    heartbeat -> {
+                      int leader = heartbeat.leader();
+                      return heartbeat.electable()
+                          && leader != Membership.NO_REPLICA
+                          && heartbeat.roundTripMicros()[leader] != Observation.UNREACHABLE;
+                    }));
   }
 
   /**

@@ -25,6 +25,8 @@ final class Waiters implements ResultSink {
   /** The number of a closed batch of writes, and otherwise -1. */
   private long batchNumber = -1;
 
+  private volatile boolean blocked;
+
   Waiters(ResultDispatcher dispatcher) {
     this.dispatcher = dispatcher;
   }
@@ -50,10 +52,15 @@ final class Waiters implements ResultSink {
     }
   }
 
-  /** Returns whether the caller at {@code position} has left before its outcome. */
+  /** See {@link PendingBatch#isBlocked}. */
+  void markBlocked() {
+    blocked = true;
+  }
+
+  /** Returns whether the caller at {@code position} has left, other than because of a grant. */
   boolean isAbandoned(int position) {
     OutcomeListener listener = listeners[position];
-    return listener != null && listener.isAbandoned();
+    return !blocked && listener != null && listener.isAbandoned();
   }
 
   @Override

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param handoffTarget the target of a handoff that is the last entry of the log
  * @param proxy the peer that executes this replica's requests
+ * @param leaderLinkLossy whether writes have recently not reached the leader, although heartbeats
+ *     do
  * @param ready whether this replica is a voter that has committed with, and is in sync with, a
  *     leader, and is not draining
  * @param formerClusterId the cluster whose clients' results a restore has kept
@@ -46,6 +48,7 @@ public record ReplicaStatus(
     int leader,
     int handoffTarget,
     int proxy,
+    boolean leaderLinkLossy,
     boolean ready,
     Drain.Phase drainPhase,
     QuorumConfiguration quorums,
@@ -83,6 +86,7 @@ public record ReplicaStatus(
   /**
    * One replica as this one sees it.
    *
+   * @param linkFailed whether some replica reaches it, and this one or the leader has not for 1 s
    * @param roundTripMicros {@link Observation#UNREACHABLE} unless {@code connected}
    * @param lastRoundTripMicros that of its latest heartbeat reply, queueing included
    * @param lagEntries how far its last reported index is behind the highest commit index that this
@@ -91,6 +95,7 @@ public record ReplicaStatus(
    */
   public record PeerStatus(
       boolean connected,
+      boolean linkFailed,
       boolean voter,
       int roundTripMicros,
       int lastRoundTripMicros,
@@ -123,7 +128,7 @@ public record ReplicaStatus(
 
     private PeerStatus createDisconnectedStatus() {
       return new PeerStatus(
-          false, voter, Observation.UNREACHABLE, lastRoundTripMicros, lagEntries, heartbeat);
+          false, false, voter, Observation.UNREACHABLE, lastRoundTripMicros, lagEntries, heartbeat);
     }
   }
 
@@ -137,6 +142,7 @@ public record ReplicaStatus(
         Membership.NO_REPLICA,
         Membership.NO_REPLICA,
         Membership.NO_REPLICA,
+        false,
         false,
         drainPhase,
         quorums,

@@ -134,7 +134,9 @@ public final class MessageCodec {
             Message.LogFragmentRequest.class,
             Message.LogFragment.class,
             Message.LeaderLogTime.class,
-            Message.StateOrigin.class));
+            Message.StateOrigin.class,
+            Message.ProxyOffer.class,
+            Message.RelayedReport.class));
   }
 
   /** Adds the types that have an encoding of their own. */

@@ -143,6 +143,14 @@ public final class MessageGenerator {
             new byte[random.nextInt(Message.LogFragment.MAX_BYTES + 1)]),
         new Message.StateOrigin(random.nextLong(), new OriginalLog(nextCount(), nextCount())),
         new Message.LeaderLogTime(nextPosition(), nextCount()),
+        new Message.ProxyOffer(1 << nextReplica()),
+        new Message.RelayedReport(
+            random.nextLong(),
+            random.nextLong(),
+            nextReplica(),
+            random.nextLong(),
+            random.nextLong(),
+            nextTelemetry().load()),
         new Message.AppendRejected(nextCount(), nextCount(), nextPosition()),
         new Message.LinkProbeRequest(
             random.nextLong(), 1 << nextReplica(), random.nextInt(1 << 20)),

@@ -31,6 +31,9 @@ public record ReplicaView(
     long lagEntries,
     @Nullable Double syncMs,
     List<@Nullable Double> roundTripMs) {
+  // Delays that differ by at most the first value, plus the second part, count as equal.
+  private static final long MIN_TIE_MICROS = 2000;
+  private static final int TIE_DIVISOR = 10;
 
   public static List<ReplicaView> describeReplicas(
       Membership membership, ReplicaStatus status, Map<String, String> httpAddresses) {
@@ -65,7 +68,8 @@ public record ReplicaView(
 
   /**
    * The leader commits on whichever replicas acknowledge first. These are estimated by round trip
-   * plus fsync time, and are none if too few replicas are available.
+   * plus fsync time, and are none if too few replicas are available. Of equally fast ones it names
+   * the first, so that jitter does not change the result.
    */
   private static List<Integer> findFastestQuorum(ReplicaStatus status) {
     Message.Heartbeat leader =
@@ -89,12 +93,23 @@ public record ReplicaView(
       }
     }
     int size = status.quorums().replicationQuorum();
-    return acknowledgements.size() < size
-        ? List.of()
-        : acknowledgements.stream()
-            .sorted(Comparator.comparingLong(Acknowledgement::delayMicros))
-            .limit(size)
-            .map(Acknowledgement::replica)
-            .toList();
+    if (acknowledgements.size() < size) {
+      return List.of();
+    }
+    acknowledgements.sort(Comparator.comparingLong(Acknowledgement::delayMicros));
+    long lastMicros = acknowledgements.get(size - 1).delayMicros();
+    long toleranceMicros = MIN_TIE_MICROS + lastMicros / TIE_DIVISOR;
+    return acknowledgements.stream()
+        .sorted(
+            Comparator.comparingLong(
+                    (Acknowledgement next) ->
+                        Math.abs(next.delayMicros() - lastMicros) <= toleranceMicros
+                            ? lastMicros
+                            : next.delayMicros())
+                .thenComparing(next -> next.replica() != status.leader())
+                .thenComparingInt(Acknowledgement::replica))
+        .limit(size)
+        .map(Acknowledgement::replica)
+        .toList();
   }
 }

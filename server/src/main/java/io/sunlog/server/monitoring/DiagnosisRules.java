@@ -50,7 +50,7 @@ final class DiagnosisRules {
           others);
     }
     if (hasWriteQuorum(status.leader())) {
-      return diagnoseWithLeader();
+      return status.leaderLinkLossy() ? diagnoseLossyLink() : diagnoseWithLeader();
     }
     int proxiedLeader = findProxiedLeader();
     if (proxiedLeader != Membership.NO_REPLICA) {
@@ -191,7 +191,10 @@ final class DiagnosisRules {
             formatSentence(
                 "Check the network links of %s.",
                 findReplicas(
-                    replica -> states.get(replica) == NO_LINK || cutFromLeader.contains(replica))),
+                    replica ->
+                        status.peers().get(replica).linkFailed()
+                            && (states.get(replica) == NO_LINK
+                                || cutFromLeader.contains(replica)))),
             formatSentence(
                 "Check the disk of %s.",
                 findReplicas(
@@ -227,12 +230,37 @@ final class DiagnosisRules {
         leader);
   }
 
+  private Diagnosis diagnoseLossyLink() {
+    String leaderId = membership.getId(status.leader());
+    return new Diagnosis(
+        State.NO_LEADER_LINK,
+        joinSentences(
+            "Writes from %s have not reached the leader, %s, although heartbeats do."
+                .formatted(getSelfId(), leaderId),
+            describeProxy()),
+        "Check the network from %s to %s for the loss of large packets."
+            .formatted(getSelfId(), leaderId),
+        List.of(status.leader()),
+        status.leader());
+  }
+
+  private String describeProxy() {
+    return status.proxy() == Membership.NO_REPLICA
+        ? ""
+        : "It sends its requests through " + membership.getId(status.proxy()) + ".";
+  }
+
   /** A replica cannot distinguish its own isolation from the failure of those peers. */
   private Diagnosis diagnoseCutOff() {
     return createLeaderless(
         State.CUT_OFF,
-        "%s is cut off from %s of the %s replicas, and cannot tell whether they have a leader."
-            .formatted(getSelfId(), disconnected.size(), replicaCount),
+        joinSentences(
+            "%s is cut off from %s of the %s replicas, and cannot tell whether they have a leader."
+                .formatted(getSelfId(), disconnected.size(), replicaCount),
+            status.proxy() == Membership.NO_REPLICA
+                ? "Writes through it have stopped, and so have all writes if those replicas are"
+                    + " down."
+                : describeProxy()),
         "Ask one of those replicas for the cluster's state, and check the network. If none answers,"
             + " bring them back: an election needs "
             + status.electionQuorum()

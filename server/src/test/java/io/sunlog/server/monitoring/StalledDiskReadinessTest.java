@@ -56,6 +56,7 @@ class StalledDiskReadinessTest {
         0,
         -1,
         -1,
+        /* leaderLinkLossy= */ false,
         true,
         Drain.Phase.NONE,
         new QuorumConfiguration(3, 3),
@@ -111,6 +112,6 @@ class StalledDiskReadinessTest {
             FeedCoverage.EMPTY,
             /* stateDigest= */ 0,
             new Telemetry(GatewayLoad.NONE, true, new long[4], 0, 0, null, List.of()));
-    return new ReplicaStatus.PeerStatus(true, true, 0, 0, 0, heartbeat);
+    return new ReplicaStatus.PeerStatus(true, false, true, 0, 0, 0, heartbeat);
   }
 }

@@ -53,6 +53,7 @@ final class BackupRateTest {
   }
 
   private static PeerStatus createPeer(int roundTripMicros, int delayMicros) {
-    return new PeerStatus(true, true, roundTripMicros, roundTripMicros + delayMicros, 0, null);
+    return new PeerStatus(
+        true, false, true, roundTripMicros, roundTripMicros + delayMicros, 0, null);
   }
 }

@@ -16,8 +16,10 @@ import io.sunlog.core.model.log.OperatorCommand;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -172,6 +174,24 @@ class AnnouncementDurabilityTest extends Scenario {
     restartWithClockStep(ofHours(-1), getAllReplicas());
 
     assertThat(listSales()).map(Explanation.AnnouncedSale::region).contains("virginia", "london");
+  }
+
+  @Test
+  void leaderWithFastWallClockAcceptsNoSaleThatEvictsAPendingOne() {
+    startCluster();
+    awaitOk(cluster.submitRequest(SEOUL, createAnnouncement(ofMinutes(10))));
+    restartWithClockStep(ofHours(24), TOKYO_1);
+    moveLeader(TOKYO_1);
+
+    List<Call> calls = new ArrayList<>();
+    for (int sale = 1; sale <= 200; sale++) {
+      long delayMillis = ofMinutes(20 + sale).toMillis();
+      calls.add(cluster.submitRequest(TOKYO_2, new Request.AnnounceSale(SEOUL, delayMillis)));
+    }
+
+    assertRefused(calls.getLast(), "check the clock of tokyo-1");
+    moveLeader(TOKYO_2);
+    assertThat(listSales()).map(Explanation.AnnouncedSale::region).contains("virginia");
   }
 
   private void restartWithClockStep(Duration step, int... replicas) {

@@ -24,7 +24,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the replicas report to an operator during each kind of incident. */
 class IncidentReportTest extends Scenario {
@@ -93,7 +92,6 @@ class IncidentReportTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-390", withExceptions = AssertionError.class)
   void killedReplicaIsNeverReportedAsALinkFailure() {
     startCluster();
 
@@ -106,7 +104,22 @@ class IncidentReportTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-390", withExceptions = AssertionError.class)
+  void restartedReplicaIsNeverReportedAsALinkFailure() {
+    startCluster();
+    getReplica(LONDON_1).killProcess();
+    cluster.runFor(ofSeconds(2));
+
+    getReplica(LONDON_1).startProcess();
+
+    for (int step = 0; step < 200; step++) {
+      cluster.runFor(ofMillis(10));
+      for (int viewer : getReplicasExcept(LONDON_1)) {
+        assertThat(getDiagnosis(viewer).advice()).doesNotContain("network links");
+      }
+    }
+  }
+
+  @Test
   void shownQuorumDoesNotAlternateBetweenEquallyNearFollowers() {
     startCluster();
     moveLeader(FRANKFURT_1);

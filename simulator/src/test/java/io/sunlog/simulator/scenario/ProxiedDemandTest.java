@@ -9,7 +9,6 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.tuning.TuningPolicy;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone sale of 500 writes a second opens in Frankfurt, while tokyo-1 leads. */
 class ProxiedDemandTest extends LivenessScenario {
@@ -30,7 +29,6 @@ class ProxiedDemandTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-383", withExceptions = AssertionError.class)
   void leaderMovesToASaleWhoseReplicasProxy() {
     cutLinks(TOKYO_1, FRANKFURT_1, FRANKFURT_2);
 

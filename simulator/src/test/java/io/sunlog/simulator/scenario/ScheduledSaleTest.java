@@ -81,7 +81,6 @@ class ScheduledSaleTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-384", withExceptions = AssertionError.class)
   void saleOpensOnTimeAfterTheLeaderHasBeenCutFromFivePeersForLong() {
     startCluster();
     List.of(FRANKFURT_1, FRANKFURT_2, LONDON_1, LONDON_2, VIRGINIA_2)

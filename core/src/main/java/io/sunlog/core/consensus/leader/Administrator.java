@@ -5,6 +5,7 @@ import io.sunlog.core.consensus.replication.Replicator;
 import io.sunlog.core.consensus.replication.TermConfirmer;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.execution.machine.OperatorState;
+import io.sunlog.core.execution.machine.SaleSchedule;
 import io.sunlog.core.model.log.OperatorCommand;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.request.Outcome;
@@ -143,10 +144,25 @@ public final class Administrator {
       String reason = leaderRole.findMoveRefusalReason(target);
       return reason == null ? "" : context.getReplicaId(target) + " " + reason;
     }
+    if (command instanceof OperatorCommand.AnnounceSale(int replica, long openingMillis)
+        && mayEvictPendingSale(new SaleSchedule.Sale(replica, openingMillis))) {
+      return "too many announced sales are pending by the median of the replicas' clocks; check the"
+          + " clock of "
+          + context.getReplicaId(context.getSelf());
+    }
     return command instanceof OperatorCommand.SetPolicy(var values)
             && values.containsKey(TuningPolicy.Setting.PINNED_READ_STRATEGY)
         ? applier.getPolicy().withValues(values).describeReadStrategyConflict()
         : "";
+  }
+
+  /** The log applies the limit by this leader's wall clock, which may be fast. */
+  private boolean mayEvictPendingSale(SaleSchedule.Sale sale) {
+    int unappliedCount = pendingChanges.size() - queuedChanges.size();
+    return applier
+        .getOperatorState()
+        .getSales()
+        .mayEvictPendingSale(sale, unappliedCount, context.getMedianWallTimeMillis());
   }
 
   private void answerReads(OperatorState state) {

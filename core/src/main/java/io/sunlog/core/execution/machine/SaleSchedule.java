@@ -30,11 +30,22 @@ public record SaleSchedule(List<Sale> sales) {
 
   /** Returns whether the limit on sales that are pending at {@code wallTimeMillis} admits it. */
   boolean hasCapacityFor(Sale sale, long wallTimeMillis) {
+    return countOtherPendingSales(sale, wallTimeMillis) < Controller.MAX_ANNOUNCEMENT_COUNT;
+  }
+
+  /**
+   * Returns whether {@code addedCount} new sales, which include {@code sale}, could evict one that
+   * is pending at {@code wallTimeMillis}.
+   */
+  public boolean mayEvictPendingSale(Sale sale, long addedCount, long wallTimeMillis) {
+    return countOtherPendingSales(sale, wallTimeMillis) + addedCount > SLOT_COUNT;
+  }
+
+  private long countOtherPendingSales(Sale sale, long wallTimeMillis) {
     long endedMillis = wallTimeMillis - Controller.SALE_HOLD_MILLIS;
     return sales.stream()
-            .filter(other -> other.openingMillis() > endedMillis && !sale.replacesSale(other))
-            .count()
-        < Controller.MAX_ANNOUNCEMENT_COUNT;
+        .filter(other -> other.openingMillis() > endedMillis && !sale.replacesSale(other))
+        .count();
   }
 
   SaleSchedule addSale(Sale sale) {

@@ -12,37 +12,67 @@ public final class MedianWallClock {
   /** The result until a majority of the clocks have been read. It precedes every deadline. */
   public static final long UNKNOWN = 0;
 
-  /** A reply with a longer round trip replaces a reading only at this age. */
+  /** For the midpoints, a reply with a longer round trip replaces a reading only at this age. */
   private static final long MAX_READING_AGE_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** The same for the lower bounds, which the own clocks' errors enter with a reading's age. */
+  private static final long MAX_BOUND_AGE_NANOS = Timeouts.HEARTBEAT_INTERVAL_NANOS / 2;
 
   /** The own clock counts as wrong if it leads the estimated median by more. */
   private static final long MAX_OWN_LEAD_MILLIS = 20;
 
-  /** The local oscillator may be faster than real time by this part. */
+  /** The local oscillator and wall clock may together be faster than real time by this part. */
   private static final int RATE_TOLERANCE_DIVISOR = 1000;
 
-  private record Reading(long wallTimeMillis, long roundTripNanos, ReplicaTime arrival) {}
+  /** {@code ownMillis} is the own wall clock at its {@code arrival}. */
+  private record Reading(
+      long wallTimeMillis, long roundTripNanos, long ownMillis, ReplicaTime arrival) {
+    boolean replacesReading(@Nullable Reading previous, long maxAgeNanos) {
+      return previous == null
+          || roundTripNanos <= previous.roundTripNanos
+          || Math.abs(arrival.bootNanos() - previous.arrival.bootNanos()) >= maxAgeNanos;
+    }
+
+    /** The own wall clock corrects a fast oscillator, as far as an oscillator can be fast. */
+    long extrapolateMillis(long presentOwnMillis, ReplicaTime now) {
+      long ageNanos = now.cappedNanos() - arrival.cappedNanos();
+      return wallTimeMillis
+          + Math.clamp(
+              presentOwnMillis - ownMillis,
+              ageNanos / 100 * ReplicaTime.MIN_RATE_PERCENT / Timeouts.MILLISECOND,
+              (ageNanos - ageNanos / RATE_TOLERANCE_DIVISOR) / Timeouts.MILLISECOND);
+    }
+  }
 
   private final int self;
-  private final @Nullable Reading[] readings;
+  private final @Nullable Reading[] fastestReadings;
+  private final @Nullable Reading[] latestReadings;
 
   public MedianWallClock(int self, int replicaCount) {
     this.self = self;
-    readings = new Reading[replicaCount];
+    fastestReadings = new Reading[replicaCount];
+    latestReadings = new Reading[replicaCount];
   }
 
   /** Records the reply to a heartbeat that left at {@code sentNanos} on the boot clock. */
-  public void recordReply(int peer, long wallTimeMillis, long sentNanos, ReplicaTime now) {
-    long roundTripNanos = now.bootNanos() - sentNanos;
-    Reading previous = readings[peer];
-    if (wallTimeMillis > 0
-        && roundTripNanos >= 0
-        && (previous == null
-            || roundTripNanos <= previous.roundTripNanos()
-            || Math.abs(now.bootNanos() - previous.arrival().bootNanos())
-                >= MAX_READING_AGE_NANOS)) {
-      readings[peer] = new Reading(wallTimeMillis, roundTripNanos, now);
+  public void recordReply(
+      int peer, long wallTimeMillis, long sentNanos, long ownMillis, ReplicaTime now) {
+    Reading reading = new Reading(wallTimeMillis, now.bootNanos() - sentNanos, ownMillis, now);
+    if (wallTimeMillis <= 0 || reading.roundTripNanos() < 0) {
+      return;
     }
+    if (reading.replacesReading(fastestReadings[peer], MAX_READING_AGE_NANOS)) {
+      fastestReadings[peer] = reading;
+    }
+    if (reading.replacesReading(latestReadings[peer], MAX_BOUND_AGE_NANOS)) {
+      latestReadings[peer] = reading;
+    }
+  }
+
+  /** Returns a time that the wall clock of {@code peer} has reached, or {@link #UNKNOWN}. */
+  public long readLowerBound(int peer, long ownMillis, ReplicaTime now) {
+    Reading reading = latestReadings[peer];
+    return reading == null ? UNKNOWN : reading.extrapolateMillis(ownMillis, now);
   }
 
   /**
@@ -50,20 +80,18 @@ public final class MedianWallClock {
    * to the readings only as far as the own clock confirms it, because a link can be asymmetric.
    */
   public long readMillis(long ownMillis, ReplicaTime now) {
-    long[] lowerBounds = new long[readings.length];
-    long[] midpoints = new long[readings.length];
-    for (int replica = 0; replica < readings.length; replica++) {
-      Reading reading = readings[replica];
+    long[] lowerBounds = new long[fastestReadings.length];
+    long[] midpoints = new long[fastestReadings.length];
+    for (int replica = 0; replica < fastestReadings.length; replica++) {
+      Reading reading = fastestReadings[replica];
       if (replica == self) {
         lowerBounds[replica] = ownMillis;
         midpoints[replica] = ownMillis;
       } else if (reading != null) {
-        long ageNanos = now.cappedNanos() - reading.arrival().cappedNanos();
-        lowerBounds[replica] =
-            reading.wallTimeMillis()
-                + (ageNanos - ageNanos / RATE_TOLERANCE_DIVISOR) / Timeouts.MILLISECOND;
+        lowerBounds[replica] = readLowerBound(replica, ownMillis, now);
         midpoints[replica] =
-            lowerBounds[replica] + reading.roundTripNanos() / 2 / Timeouts.MILLISECOND;
+            reading.extrapolateMillis(ownMillis, now)
+                + reading.roundTripNanos() / 2 / Timeouts.MILLISECOND;
       }
     }
     long lowerMillis = selectMedian(lowerBounds);

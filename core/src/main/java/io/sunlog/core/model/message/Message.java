@@ -13,6 +13,7 @@ import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.model.support.Wire;
 import io.sunlog.core.tuning.Controller;
+import io.sunlog.core.tuning.GatewayLoad;
 import io.sunlog.core.tuning.Observation;
 import io.sunlog.core.tuning.Plan;
 import io.sunlog.core.tuning.ScopeDemand;
@@ -31,6 +32,7 @@ public sealed interface Message {
       case LeaderLogTime _, StateOrigin _ -> Lane.CONTROL;
       case TransferReport _, LogFragmentRequest _, LogFragment _ -> Lane.CONTROL;
       case ReleaseRequest _, Release _ -> Lane.CONTROL;
+      case ProxyOffer _ -> Lane.CONTROL;
       case LogTailMessage _ -> Lane.BULK;
       case ContinuityCheck _, DigestMessage _ -> Lane.CONTROL;
       case LinkProbeRequest _, LinkProbeReceipt _, LinkProbeFailure _ -> Lane.CONTROL;
@@ -392,6 +394,24 @@ public sealed interface Message {
   /** Carries a gateway's demand to the leader's controller. */
   record DemandReport(ScopeDemand demand) implements Message {}
 
+  /**
+   * Answers a leader's heartbeat for {@code replica}, which the sender reaches and the leader does
+   * not.
+   *
+   * @param sentNanos that heartbeat's, less the sender's round trip to {@code replica}
+   * @param wallTimeMillis a lower bound on the wall clock of {@code replica}, or 0
+   */
+  record RelayedReport(
+      @Wire.Fixed long requesterBootId,
+      @Wire.Fixed long sentNanos,
+      @Wire.ReplicaIndex int replica,
+      @Wire.Fixed long bootId,
+      @Wire.Signed long wallTimeMillis,
+      GatewayLoad load)
+      implements Message {
+    public static final int FIRST_PROTOCOL = 5;
+  }
+
   /** Forwards commands toward the leader, or to their scopes' lease holder. */
   record Propose(List<Proposal> proposals) implements Message {}
 
@@ -480,6 +500,11 @@ public sealed interface Message {
   /** Promises that the sender never again confirms these grants of {@code term}. */
   record Release(long term, @Wire.Size(max = Grant.MAX_OPEN_COUNT) long[] grants)
       implements Message {}
+
+  /** Offers to pass requests on through the set {@code path}, whose last replica executes them. */
+  record ProxyOffer(@Wire.ReplicaSet int path) implements Message {
+    public static final int FIRST_PROTOCOL = 5;
+  }
 
   /** A whole request for the receiver to execute. */
   record ProxyRequest(long requestId, Request.Control request) implements Message {}

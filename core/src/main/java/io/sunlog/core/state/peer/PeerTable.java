@@ -66,6 +66,7 @@ public final class PeerTable implements PeerView {
   private final RequestRates requestRates;
   private final LogTimeBounds logTimes;
   private final ReportedHeaps heaps;
+  private final FailedLinks failedLinks;
   private final ReplicaContext.Stopwatch sinceStart;
   private int excludedPeers = ReplicaSets.EMPTY;
   private long streamsId;
@@ -74,6 +75,7 @@ public final class PeerTable implements PeerView {
     this.context = context;
     logTimes = new LogTimeBounds(context);
     heaps = new ReportedHeaps(context);
+    failedLinks = new FailedLinks(context);
     sinceStart = context.startStopwatch();
     peers = new Peer[context.getReplicaCount()];
     Arrays.setAll(peers, _ -> new Peer(context.createStopwatch()));
@@ -92,6 +94,16 @@ public final class PeerTable implements PeerView {
   @Override
   public ReportedHeaps getHeaps() {
     return heaps;
+  }
+
+  @Override
+  public boolean hasFailedLink(int replica) {
+    return failedLinks.hasFailedLink(replica);
+  }
+
+  /** Call it at each heartbeat. {@code leader} may be {@link Membership#NO_REPLICA}. */
+  public void compareLinkReports(int leader) {
+    failedLinks.compareReports(this, leader);
   }
 
   @Override

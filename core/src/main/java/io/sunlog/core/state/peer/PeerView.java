@@ -16,6 +16,11 @@ public sealed interface PeerView permits PeerTable {
 
   ReportedHeaps getHeaps();
 
+  /**
+   * Returns whether some replica reaches {@code replica}, and this one or the leader long has not.
+   */
+  boolean hasFailedLink(int replica);
+
   /** Returns the versions in the last reply of {@code peer}. */
   VersionReport getVersions(int peer);
 

@@ -48,7 +48,6 @@ class MedianWallClockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-401", withExceptions = AssertionError.class)
   void fastOscillatorDoesNotAdvanceTheTimeWhileAllWallClocksAreCorrect() {
     recordReplies(1, 1, 0, 0, 0, 0);
 
@@ -59,12 +58,60 @@ class MedianWallClockTest {
         .isLessThanOrEqualTo(TRUE_MILLIS + 900);
   }
 
+  @Test
+  void ownWallClockThatIsAsFastAsTheOscillatorAdvancesTheTimeByOneIntervalsErrorAtMost() {
+    long leadMillis = 60_000;
+    for (int millis = 0; millis <= 800; millis += 100) {
+      ReplicaTime now = createTime(millis * 11L / 10);
+      for (int peer = 1; peer < 5; peer++) {
+        // The first reply is the fastest.
+        long sentNanos = now.bootNanos() - Timeouts.MILLISECOND - millis;
+        clock.recordReply(
+            peer,
+            TRUE_MILLIS + millis,
+            sentNanos,
+            TRUE_MILLIS + leadMillis + millis * 11L / 10,
+            now);
+      }
+    }
+
+    assertThat(clock.readMillis(TRUE_MILLIS + leadMillis + 990, createTime(990)))
+        .isBetween(TRUE_MILLIS + 890, TRUE_MILLIS + 910);
+  }
+
+  @Test
+  void stepsOfTheOwnWallClockChangeAReadingsAgeByATenthAtMost() {
+    recordReplies(0, 0, 0, 0, 0, 0);
+
+    assertThat(clock.readMillis(TRUE_MILLIS + 3_600_000, createTime(1000)))
+        .isEqualTo(TRUE_MILLIS + 999);
+    assertThat(clock.readMillis(TRUE_MILLIS - 3_600_000, createTime(1000)))
+        .isEqualTo(TRUE_MILLIS + 900);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-384", withExceptions = AssertionError.class)
+  void timeIsNotLateAfterAMajorityHasBeenDownForAnHour() {
+    recordReplies(0, 0, 0, 0, 0, 0);
+    long trueMillis = TRUE_MILLIS + 3_600_000;
+    ReplicaTime now = createTime(3_600_000);
+    clock.recordReply(1, trueMillis, now.bootNanos(), trueMillis, now);
+
+    assertThat(clock.readMillis(trueMillis, now)).isGreaterThan(trueMillis - 125);
+  }
+
+  private static ReplicaTime createTime(long millis) {
+    long nanos = millis * Timeouts.MILLISECOND;
+    return new ReplicaTime(nanos, nanos, nanos, nanos);
+  }
+
   private void recordReplies(long outboundMillis, long inboundMillis, long... errorsMillis) {
     for (int peer = 1; peer <= errorsMillis.length; peer++) {
       clock.recordReply(
           peer,
           TRUE_MILLIS - inboundMillis + errorsMillis[peer - 1],
           -(outboundMillis + inboundMillis) * Timeouts.MILLISECOND,
+          TRUE_MILLIS,
           NOW);
     }
   }
