@@ -7,7 +7,7 @@
 **Cause.** `Gateway` counted any write's timeout as congestion, and `WorkLimit` fell to the recently completed work, or 32 KiB. The waiting writes filled that for 5 s each, and each refusal prolonged the congestion in `OverloadDetector`.
 The same writes also gave the queue's age, counted as abandoned work, and made a proxying gateway change its proxy every 5 s.
 
-**Fix.** `BlockedGrants` counts a grant as blocked once it has stayed open for 3 s while the leader does not reach the holder's start, and none of its writes was answered. A batch that waits for such a grant moves to an account of 256 KiB of work, about 2,700 orders. It still counts toward the memory bounds, and toward nothing else. The excess gets its `timeout` at once.
+**Fix.** `BlockedGrants` counts a grant as blocked once it has stayed open for 3 s while the leader does not reach the holder's start, and none of its writes was answered. A batch that waits for such a grant moves to an account of 256 KiB of work, about 2,700 orders. It still counts toward the memory bounds, and toward nothing else. The excess is refused at once as `LIMITED`, or by a proxy as `timeout`, which protocol 4 can carry.
 
 | Option | Verdict, by reasoning |
 |---|---|
@@ -15,9 +15,9 @@ The same writes also gave the queue's age, counted as abandoned work, and made a
 | Judge by the gateway's own link to the holder | A gateway that is cut from a working holder would limit a sale. The leader's heartbeat has the link that matters |
 | Judge by missing answers alone | That is also true in an overload, whose timeouts must count |
 | Start at the holder's failure | Every ordinary revocation would refuse a sale's writes. 3 s cover an election in its place, and end before the first timeout |
-| Answer the excess `overloaded` | Built first. The Java client, and so a gateway, then limits all its requests to that replica, which would be the same bug one step later |
+| Answer the excess with a plain `overloaded` | Built first. The Java client, and so a gateway, then limits all its requests to that replica, which would be the same bug one step later |
 | Stop sending blocked writes | A wrong verdict would last. Now the first answer ends it, which a gateway with an old log needs |
 
-**Cost.** While a grant is blocked, a gateway holds about 2,700 of its orders, and answers the others `timeout` without a wait. Otherwise a write costs one more volatile read.
+**Cost.** While a grant is blocked, a gateway holds about 2,700 of its orders, and refuses the others. Otherwise a write costs one more volatile read.
 
 **Tests.** `BlockedGrantTest`.

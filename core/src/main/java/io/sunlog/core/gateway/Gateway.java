@@ -312,7 +312,8 @@ public final class Gateway {
       return intake.gate.hasRoom(0, 0) ? null : RequestChannel.OVERLOADED;
     }
     if (blockedGrants.blocksBatch(writes.commands) && !intake.gate.hasRoomForBlockedWrite(0, 0)) {
-      return RequestChannel.BLOCKED;
+      // Protocol 4 has no LIMITED, and OVERLOADED would make a client limit all its requests.
+      return new Outcome.Unknown(Outcome.Reason.TIMEOUT);
     }
     return intake.gate.admitProxiedWrites(writes.commands) ? null : RequestChannel.OVERLOADED;
   }

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class RequestChannel {
   static final Outcome.Unknown OVERLOADED = new Outcome.Unknown(Outcome.Reason.OVERLOADED);
 
-  /** For an excess of blocked writes. After {@link #OVERLOADED}, a client limits all requests. */
-  static final Outcome.Unknown BLOCKED = new Outcome.Unknown(Outcome.Reason.TIMEOUT);
-
   private static final Outcome.Unknown NO_LEADER = new Outcome.Unknown(Outcome.Reason.NO_LEADER);
 
   private static final int MAX_REQUEST_BYTES = Payload.ClientCommand.MAX_COMMAND_BYTES;
@@ -102,8 +99,7 @@ public final class RequestChannel {
         request instanceof Request.Write(Payload.ClientCommand command)
             && intake.blockedScopes.blocksCommand(command.command(), scope, splitScopeLister);
     if (blocked && !intake.gate.hasRoomForBlockedWrite(openCount, openBytes)) {
-      recordFailure(BLOCKED);
-      return BLOCKED;
+      return recordFailure(Outcome.Unknown.LIMITED);
     }
     if (request instanceof Request.Read read && read.stale()) {
       if (!intake.staleReadLimit.admitsRead(openCount, openBytes)) {
@@ -118,8 +114,7 @@ public final class RequestChannel {
     }
     if (request instanceof Request.Write(Payload.ClientCommand command)
         && !coldCharge.admitWrite(command.command(), scope)) {
-      recordCallerRefusal();
-      return OVERLOADED;
+      return recordFailure(Outcome.Unknown.LIMITED);
     }
     if (!tryCollectRequest(request, scope, blocked, listener, requestId)) {
       closeBatches();
@@ -158,9 +153,10 @@ public final class RequestChannel {
     recordFailure(OVERLOADED);
   }
 
-  private void recordFailure(Outcome.Unknown outcome) {
+  private Outcome recordFailure(Outcome.Unknown outcome) {
     intake.loadMeter.recordOutcomes(0, 0, 1);
     host.recordUnknownOutcome(outcome);
+    return outcome;
   }
 
   private boolean admitRequest(Request request) {

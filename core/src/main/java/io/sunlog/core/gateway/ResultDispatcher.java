@@ -101,7 +101,7 @@ final class ResultDispatcher {
       } else if (sizeBytes <= MAX_SMALL_ANSWER_BYTES) {
         small.addOutcome(position, full && sizeBytes > 0 ? RequestChannel.OVERLOADED : outcome);
       } else {
-        large.addOutcome(position, refusesLargeAnswers ? RequestChannel.OVERLOADED : outcome);
+        large.addOutcome(position, refusesLargeAnswers ? Outcome.Unknown.LIMITED : outcome);
       }
     }
     addToQueue(smallResults, waiters, small);

@@ -51,7 +51,7 @@ class RequestChannelTest {
     }
 
     assertThat(fixture.outcomes)
-        .containsExactly(answer, answer, answer, RequestChannel.OVERLOADED, answer);
+        .containsExactly(answer, answer, answer, Outcome.Unknown.LIMITED, answer);
   }
 
   @Test

@@ -71,7 +71,7 @@ class ResultDispatcherTest {
 
     fixture.channel.deliverResults();
 
-    assertOutcomes(SMALL_ANSWER, ANSWER_ABOVE_BOUND, RequestChannel.OVERLOADED);
+    assertOutcomes(SMALL_ANSWER, ANSWER_ABOVE_BOUND, Outcome.Unknown.LIMITED);
   }
 
   @Test

@@ -59,8 +59,7 @@ class BlockedGrantTest extends GrantScenario {
     List<Call> orders = Stream.generate(() -> submitOrder(VIRGINIA_1, SEAT)).limit(3000).toList();
     cluster.runFor(ofSeconds(1));
     assertThat(orders.stream().filter(order -> !order.isDone()).count()).isBetween(2000L, 2900L);
-    assertThat(orders.getLast().getOutcome())
-        .isEqualTo(new Outcome.Unknown(Outcome.Reason.TIMEOUT));
+    assertThat(orders.getLast().getOutcome()).isEqualTo(Outcome.Unknown.LIMITED);
     cluster.runFor(ofSeconds(5));
 
     assertThat(getReporters(ProtocolEvent.ROUTE_CHANGED)).containsOnlyOnce(VIRGINIA_1);
