@@ -177,6 +177,7 @@ Bugs:
 - [One credit limit and one resend rule](credit-limit.md)
 - [Overload control](overload-control.md)
 - [Single requests at gateways: cost, scaling and overload](edge-cost.md)
+- [Watchers, retry storms and many connections on 32 cores](edge-under-load.md)
 - [Stateless gateways](stateless-gateways.md)
 - [The memory budget](memory-budget.md)
 - [The watched sale: a paced fan-out](paced-fan-out.md)
