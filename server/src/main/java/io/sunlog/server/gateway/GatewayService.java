@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -45,6 +46,7 @@ public final class GatewayService
 
   private final ClientNetwork network;
   private final StreamHub streams;
+  private final Semaphore largeRequestBytes;
   private final String clusterId;
   private final String gatewayId;
   private final Map<Outcome, LongAdder> outcomeCounts = new EnumMap<>(Outcome.class);
@@ -58,6 +60,7 @@ public final class GatewayService
       outcomeCounts.put(outcome, new LongAdder());
     }
     this.network = network;
+    largeRequestBytes = new Semaphore(Math.toIntExact(network.getMemoryLimitBytes()));
     client = SunlogClient.connect(upstream);
     for (EventExecutor loop : network.getEventLoops()) {
       clientsByLoop.put(loop, SunlogClient.connect(upstream.setEventLoopGroup((EventLoop) loop)));
@@ -74,7 +77,8 @@ public final class GatewayService
         (request, callback) -> forwardRequest(request, upstream, counter, callback),
         this::recordOverload,
         sink,
-        account);
+        account,
+        largeRequestBytes);
   }
 
   private void forwardRequest(

@@ -3,11 +3,13 @@ package io.sunlog.server.service;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import io.sunlog.api.v1.Response;
 import io.sunlog.inventory.Limits;
 import io.sunlog.server.translation.Responses;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /**
  * Bounds the objects of a parsed request. An empty nested message has two bytes on the wire, so a
@@ -40,6 +42,16 @@ public final class ParsedSizeLimit {
         Responses.TOO_LARGE,
         "the request has more fields than any valid one; a seat map may have %d sections and %d items"
             .formatted(Limits.MAX_SECTIONS, Limits.MAX_REQUEST_MAP_ITEMS));
+  }
+
+  /** Returns the size of the objects of {@code message}, without the text of its fields. */
+  static long estimateBytes(Message message) {
+    try {
+      return estimateBytes(
+          message.getDescriptorForType(), CodedInputStream.newInstance(message.toByteArray()), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException("a message's own encoding is malformed", e);
+    }
   }
 
   private static long estimateBytes(Descriptor type, CodedInputStream input, int depth)

@@ -11,6 +11,7 @@ import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,12 @@ public final class RequestForwarder implements RequestExecutor {
   /** A parsed request and its upstream encoding take about this many times its size. */
   private static final long REQUEST_EXPANSION_FACTOR = 4;
 
+  /** Only a write has nested messages, so a read of this size cannot have many objects. */
+  private static final int MAX_PLAIN_READ_BYTES = 256;
+
+  /** The upstream client's limit on its calls bounds the requests that take up to this much. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 4 << 10;
+
   /** A refusal would be no smaller than a response of this size. */
   private static final int MAX_UNCONDITIONAL_RESPONSE_BYTES = 128;
 
@@ -37,17 +44,24 @@ public final class RequestForwarder implements RequestExecutor {
   private final Runnable overloadRecorder;
   private final ResponseSink sink;
   private final MemoryAccount account;
+  private final Semaphore largeRequestBytes;
 
-  /** {@code upstream} passes one response to its callback, on the event loop of {@code sink}. */
+  /**
+   * @param upstream passes one response to its callback, on the event loop of {@code sink}
+   * @param largeRequestBytes the gateway's room for large requests. Unlike {@code account}, it
+   *     still counts one that stays in the upstream client after its connection has closed
+   */
   public RequestForwarder(
       BiConsumer<Request, ForwardingCallback> upstream,
       Runnable overloadRecorder,
       ResponseSink sink,
-      MemoryAccount account) {
+      MemoryAccount account,
+      Semaphore largeRequestBytes) {
     this.upstream = upstream;
     this.overloadRecorder = overloadRecorder;
     this.sink = sink;
     this.account = account;
+    this.largeRequestBytes = largeRequestBytes;
   }
 
   @Override
@@ -78,8 +92,11 @@ public final class RequestForwarder implements RequestExecutor {
       return;
     }
     MemoryAccount.Charge charge = account.createProcessingCharge();
-    if (!charge.trySetBytes(
-        REQUEST_OVERHEAD_BYTES + REQUEST_EXPANSION_FACTOR * request.getSerializedSize())) {
+    int heapBytes = estimateHeapBytes(request);
+    int largeBytes = heapBytes > MAX_SMALL_REQUEST_BYTES ? heapBytes : 0;
+    if (!charge.trySetBytes(heapBytes)
+        || (largeBytes > 0 && !largeRequestBytes.tryAcquire(largeBytes))) {
+      charge.setBytes(0);
       refuseForMemory(requestId);
       return;
     }
@@ -89,6 +106,9 @@ public final class RequestForwarder implements RequestExecutor {
           @Override
           public void onResponse(Request forwarded, Response response) {
             charge.setBytes(0);
+            if (largeBytes > 0) {
+              largeRequestBytes.release(largeBytes);
+            }
             if (response.hasSeatMap()) {
               caller.chargeSeatMap(response.getSerializedSize());
             }
@@ -113,6 +133,18 @@ public final class RequestForwarder implements RequestExecutor {
             return account.isClosed() || sink.isClosed();
           }
         });
+  }
+
+  private static int estimateHeapBytes(Request request) {
+    long sizeBytes = request.getSerializedSize();
+    long objectBytes =
+        sizeBytes > MAX_PLAIN_READ_BYTES || WriteIdentity.isWrite(request)
+            ? ParsedSizeLimit.estimateBytes(request)
+            : 0;
+    // The text and the upstream encoding each take about the request's size.
+    return Math.toIntExact(
+        REQUEST_OVERHEAD_BYTES
+            + Math.max(REQUEST_EXPANSION_FACTOR * sizeBytes, objectBytes + 2 * sizeBytes));
   }
 
   /** A large request delays all callers on the upstream connection. Probes are not forwarded. */

@@ -3,15 +3,76 @@ package io.sunlog.server.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
+import io.sunlog.api.ProtoOutput;
+import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.Outcome;
+import io.sunlog.api.v1.Request;
 import io.sunlog.api.v1.Response;
+import io.sunlog.client.ForwardingCallback;
 import io.sunlog.client.transport.Sockets;
+import io.sunlog.server.network.ClientMemory;
+import io.sunlog.server.network.MemoryAccount;
+import io.sunlog.server.security.ClientSecurity;
+import io.sunlog.server.translation.Responses;
 import java.security.cert.CertificateException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestForwarderTest {
+  private final ClientMemory memory = new ClientMemory(256 << 20, () -> 0);
+  private final Semaphore largeRequestBytes = new Semaphore((int) memory.getLimitBytes());
+  private final List<ForwardingCallback> pendingCalls = new ArrayList<>();
+
+  /** CRASH-705. Each request has 200 kB on the wire, and 7 MB of objects. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pendingRequestsFitTheMemoryLimitByTheirObjects(boolean callersLeave) {
+    Request.Builder request = Request.newBuilder();
+    var section = request.getCreateEventBuilder().addSectionsBuilder();
+    for (int row = 0; row < 99_000; row++) {
+      section.addRowsBuilder();
+    }
+    for (int caller = 0; caller < 28; caller++) {
+      MemoryAccount account = forwardRequest(request.build());
+      if (callersLeave) {
+        account.closeConnection();
+      }
+    }
+    assertThat(pendingCalls).hasSizeBetween(1, 4);
+
+    int largeCount = pendingCalls.size();
+    forwardRequest(Request.newBuilder().setGetSeat(GetSeatRequest.getDefaultInstance()).build());
+    assertThat(pendingCalls).hasSize(largeCount + 1);
+
+    pendingCalls.forEach(call -> call.onResponse(request.build(), Responses.createOk().build()));
+    assertThat(memory.getUsedBytes()).isZero();
+    assertThat(largeRequestBytes.availablePermits()).isEqualTo(memory.getLimitBytes());
+  }
+
+  private MemoryAccount forwardRequest(Request request) {
+    MemoryAccount account = memory.openAccount(() -> true, () -> {});
+    ResponseSink sink =
+        new ResponseSink() {
+          @Override
+          public <T> void addEncoded(long requestId, T value, BiConsumer<T, ProtoOutput> encoder) {}
+
+          @Override
+          public boolean isClosed() {
+            return false;
+          }
+        };
+    new RequestForwarder(
+            (_, callback) -> pendingCalls.add(callback), () -> {}, sink, account, largeRequestBytes)
+        .executeRequest(ClientSecurity.NONE.authenticateCaller(null), request, 1);
+    return account;
+  }
+
   @Test
   void refusalOfEitherEndsCredentialsMakesTheCallerFailOver() {
     for (Status status :
