@@ -42,6 +42,8 @@
     <!-- -Dformat.mode=apply rewrites the sources; the default only checks them. -->
     <format.mode>check</format.mode>
     <format.skip>false</format.skip>
+    <!-- The heap of one test JVM. A module that starts many lowers it. -->
+    <test.max.ram.percentage>25</test.max.ram.percentage>
     <errorprone.common>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true</errorprone.common>
     <errorprone.main>${errorprone.common} -Xep:NullAway:ERROR</errorprone.main>
     <errorprone.test>${errorprone.common} -Xep:NullAway:OFF</errorprone.test>
@@ -309,7 +311,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+          <argLine>-XX:MaxRAMPercentage=${test.max.ram.percentage} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-exports java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -10,8 +10,8 @@
   <description>The sunlog command.</description>
 
   <properties>
-    <!-- One test JVM for each 8 cores. Ports are reserved across processes. -->
-    <forkCount>0.125C</forkCount>
+    <!-- One test JVM for each 4 cores. Ports are reserved across processes. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>

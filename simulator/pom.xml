@@ -10,8 +10,9 @@
   <description>A seeded network, disks and clocks around the production code.</description>
 
   <properties>
-    <!-- One test JVM for each 4 cores. These tests open no sockets. -->
-    <forkCount>0.25C</forkCount>
+    <!-- One test JVM for each 2 cores. These tests open no sockets. -->
+    <forkCount>0.5C</forkCount>
+    <test.max.ram.percentage>12.5</test.max.ram.percentage>
   </properties>
 
   <dependencies>
