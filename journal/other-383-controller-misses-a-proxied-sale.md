@@ -1,6 +1,6 @@
 # OTHER-383: the controller does not see a sale whose replicas proxy
 
-**Fixed** for a proxied sale. The catalog is open. **Found by** an independent tester (a model), on nine processes.
+**Fixed.** **Found by** an independent tester (a model), on nine processes.
 
 **Symptom.** Only the links between the leader in Tokyo and Frankfurt are cut. After 90 s of a lone sale in Frankfurt the leader had not moved, a write took 260 to 390 ms instead of 45, and `controller explain` showed no demand there.
 In the test bed's [seed 5051](independent-test-outages-and-controller.md), a sale with 77% of the clients never gets the leader, without any fault.
@@ -18,3 +18,17 @@ Two things had to follow:
 **Cost.** One new message of protocol 5: in a partial partition, ten a second from each follower for each cut peer. The demand of a replica two hops from the leader stays unseen.
 
 **Test.** `ProxiedDemandTest.leaderMovesToASaleWhoseReplicasProxy`.
+
+## The catalog
+
+A trace of seed 5051 confirmed the guess. A ramp opened one region's sale with 92% of the writes. Three seconds after its opening, a new sale had 84%, and the first region's catalog stayed open at 5 to 9% for 170 s, as the slowest sale.
+An open sale now needs the opening share again while a new one has the majority. That happens once for each new sale, so it cannot flap. Closing every sale that has lost half of its peak was not tried, as it would undo the hysteresis that `SaleTest.saleBelowTheOpeningShareStaysOpenThroughAnElection` requires.
+
+| Seeds | Leader moves | Over 10% above the best fixed plan | Late shifts | Worst ratio to that plan |
+|---|---|---|---|---|
+| 5001 to 5100, before and after | 247, 246 | 5, 4 | 6, 5 | 1.69, 1.42 |
+| 9001 to 9100, not used for the fix | 247, 249 | 1, 1 | 7, 7 | 1.11, 1.11 |
+
+Seed 5051 went from 58.6 to 32.6 ms, and seed 5096 from 80.8 to 84.2. Seed 5160, which was blamed on a catalog too, has none open: it has two real sales, and its cause was not traced.
+
+**Test.** `TestBedTest.catalogOfAnEndedSaleDoesNotKeepTheLeaderFromTheNext`.

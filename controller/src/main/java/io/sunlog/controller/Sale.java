@@ -93,8 +93,9 @@ record Sale(
 
   /** {@code superseded} is whether any sale {@link #isNewMajority}. */
   boolean hasEnded(boolean superseded) {
-    // Otherwise a spike would leave its region's catalog open, at any share above CLOSING_SHARE.
-    if (isFading()) {
+    // Otherwise a spike or an ended sale would leave its region's catalog open, at any share above
+    // CLOSING_SHARE.
+    if (isFading() || (open && superseded)) {
       return load.share() < OPENING_SHARE;
     }
     return load.share() < CLOSING_SHARE

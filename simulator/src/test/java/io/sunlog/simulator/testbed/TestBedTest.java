@@ -41,6 +41,15 @@ class TestBedTest {
     assertThat(score.moveCount()).isZero();
   }
 
+  /** In seed 5051, a sale with 84% of the writes replaces one whose region's catalog has 7%. */
+  @Test
+  void catalogOfAnEndedSaleDoesNotKeepTheLeaderFromTheNext() {
+    ScenarioScore score =
+        ScenarioScore.scoreScenario(5051, DecisionRule.GRADED, Objective.SLOWEST_SALE);
+
+    assertThat(score.getFixedRatio()).isLessThan(1.1);
+  }
+
   /**
    * Seed 1012 has closed-loop clients that only read. In seed 1078, the only replica of a sale's
    * region keeps failing.
