@@ -24,6 +24,7 @@ import io.sunlog.core.model.request.PendingResults;
 import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.model.request.ResultSink;
 import io.sunlog.core.model.support.ByteCounter;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.DiskView;
@@ -56,6 +57,9 @@ public final class Applier {
    * queued at once, or execution would wait for a cold protocol thread after each small step.
    */
   private static final int MAX_REPLAY_INDEX_COUNT = 32_768;
+
+  /** Each queued index can add an evicted unit that keeps 1 KiB until the next snapshot. */
+  private static final int HEAP_BYTES_PER_REPLAY_INDEX = 32 << 10;
 
   /** A paged state below this part of the heap is far from its resident limit. */
   private static final int SMALL_STATE_DIVISOR = 16;
@@ -192,6 +196,7 @@ public final class Applier {
   private final StateMachine scopeMachine;
 
   private final Payload.ClusterVersion supportedVersion;
+  private final int maxReplayIndexCount;
 
   /** Only tasks of {@link #queue} may use it. */
   private long resultBytesSinceSuspension;
@@ -210,6 +215,9 @@ public final class Applier {
   private long executionNanos;
   private @Nullable Runnable deferredAction;
 
+  /** No entry is queued behind these captures, until it is known whether it must await a save. */
+  private int queuedCaptureCount;
+
   public Applier(
       ReplicaContext context,
       LocalState local,
@@ -226,6 +234,14 @@ public final class Applier {
     this.state = state;
     this.scopeMachine = scopeMachine;
     supportedVersion = Payload.ClusterVersion.getSupported(scopeMachine);
+    long heapBytes = context.getLimits().heapBytes();
+    maxReplayIndexCount =
+        heapBytes == Limits.UNKNOWN_HEAP
+            ? MAX_REPLAY_INDEX_COUNT
+            : Math.clamp(
+                heapBytes / HEAP_BYTES_PER_REPLAY_INDEX,
+                MAX_QUEUED_INDEX_COUNT,
+                MAX_REPLAY_INDEX_COUNT);
     this.listener = listener;
     LogPrefix prefix = state.getPrefix();
     queuedPosition = prefix.position();
@@ -348,12 +364,14 @@ public final class Applier {
 
   /** Passes a snapshot to {@code callback}, while its index is the applied index. */
   public void captureSnapshot(Consumer<Snapshot> callback) {
+    queuedCaptureCount++;
     queue.addTask(
         _ -> {
           long index = executor.getIndex();
           ExecutionState.Capture capture = executor.getState().captureSnapshot();
           callbacks.addCallback(
               () -> {
+                queuedCaptureCount--;
                 checkInvariant(
                     index == state.getIndex(),
                     "a capture at index %d is published at %d",
@@ -418,6 +436,7 @@ public final class Applier {
     return (queue.isSuspended()
             || deferredAction != null
             || (queuedPosition.index() < getQueueLimit()
+                && (queuedCaptureCount == 0 || loads.getPager() == null)
                 && loads.hasRoomForEntries(mayEvictUnits() ? getQueuedBytes() : 0)))
         && !feed.isBacklogFull()
         && !loads.isEntryWaiting();
@@ -457,6 +476,7 @@ public final class Applier {
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
     loads.observeProgress();
+    loads.resumeQueriesAfterSnapshot();
     loads.prefetchEntries(state.getIndex());
     if (!hasWork()) {
       return;
@@ -536,7 +556,7 @@ public final class Applier {
         Math.clamp(
             (lastIndex - state.getIndex() - MAX_REPLAY_INDEX_COUNT) / 2,
             MAX_QUEUED_INDEX_COUNT,
-            MAX_REPLAY_INDEX_COUNT);
+            maxReplayIndexCount);
     long limit = Math.min(lastIndex, state.getIndex() + maxCount);
     // Padding takes no time to apply, and all writes after an election wait behind it.
     while (limit < lastIndex && log.getEntry(limit + 1).isPadding()) {

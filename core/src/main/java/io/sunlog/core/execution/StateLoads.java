@@ -79,6 +79,9 @@ public final class StateLoads {
   /** Whether another eviction is due after the queued one. */
   private boolean evictionRepeats;
 
+  /** Whether queries wait for an overdue snapshot, whose spilled parts a load would spill again. */
+  private boolean queriesAwaitSnapshot;
+
   /** The load for which the execution queue is suspended. */
   private DiskRequest.@Nullable LoadUnits entryLoad;
 
@@ -202,7 +205,7 @@ public final class StateLoads {
   private void prefetchUnits(Pager target, List<String> units, boolean forCommand) {
     // Commands keep half of the capacity.
     int maxCount = forCommand ? MAX_PREFETCH_COUNT : MAX_PREFETCH_COUNT / 2;
-    if (!units.isEmpty() && prefetches.size() < maxCount) {
+    if (!units.isEmpty() && prefetches.size() < maxCount && !target.isSnapshotOverdue()) {
       var request = createRequest(target, units, forCommand, /* optional= */ true);
       if (prefetches.add(request)) {
         context.submitDiskRequest(request);
@@ -233,6 +236,13 @@ public final class StateLoads {
       if (entryLoad != null && !entryLoadFailed) {
         restartStallTimer();
       }
+    }
+  }
+
+  void resumeQueriesAfterSnapshot() {
+    if (queriesAwaitSnapshot && (pager == null || !pager.isSnapshotOverdue())) {
+      queriesAwaitSnapshot = false;
+      queueEviction();
     }
   }
 
@@ -345,7 +355,9 @@ public final class StateLoads {
     }
     evictionQueued = true;
     List<ColdQueries> candidates = new ArrayList<>();
-    while (!waitingQueries.isEmpty()
+    queriesAwaitSnapshot = target.isSnapshotOverdue();
+    while (!queriesAwaitSnapshot
+        && !waitingQueries.isEmpty()
         && reservationCount + candidates.size() < MAX_QUERY_LOAD_COUNT) {
       ColdQueries queries = waitingQueries.removeFirst();
       if (!queries.queries().isCompleted()) {

@@ -185,7 +185,7 @@ final class StateLoadsTest {
             new Class<?>[] {Pager.class},
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "isFullyResident", "isScopeResident" -> false;
+                  case "isFullyResident", "isScopeResident", "isSnapshotOverdue" -> false;
                   case "findCommandLoads" -> List.of(new String((byte[]) arguments[0], UTF_8));
                   case "getUnitBytes" -> 100L << 20;
                   case "evictUnits" -> null;

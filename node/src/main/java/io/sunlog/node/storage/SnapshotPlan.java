@@ -52,12 +52,19 @@ final class SnapshotPlan {
   private final Map<Long, SnapshotDataFile> files;
   private long sharedBytes;
 
-  /** {@code extentsByPart} locates parts in the data files of {@code previous}. */
+  /** Whether the volume lacks the room to leave any copying to later snapshots. */
+  private boolean copiesAll;
+
+  /**
+   * {@code extentsByPart} locates parts in the data files of {@code previous}. The files that stay
+   * have at most {@code maxUnusedBytes} of other content.
+   */
   SnapshotPlan(
       List<Snapshot> parts,
       Map<Snapshot, Extent> extentsByPart,
       SnapshotManifest previous,
-      Set<Long> damagedFileNumbers) {
+      Set<Long> damagedFileNumbers,
+      long maxUnusedBytes) {
     files = new HashMap<>(previous.getFiles());
     for (Snapshot part : joinAdjacentRanges(parts)) {
       if (part instanceof Range range) {
@@ -66,7 +73,15 @@ final class SnapshotPlan {
         pieces.add(new Piece(part, extentsByPart.get(part)));
       }
     }
-    Set<Long> vacated = selectVacatedFiles();
+    Map<Long, Long> usedBytesByFile = new HashMap<>();
+    for (Piece piece : pieces) {
+      if (piece.extent != null) {
+        usedBytesByFile.merge(piece.extent.fileNumber(), piece.extent.length(), Long::sum);
+        sharedBytes += piece.extent.length();
+      }
+    }
+    Set<Long> vacated = selectVacatedFiles(usedBytesByFile);
+    vacateLeastUsedFiles(usedBytesByFile, maxUnusedBytes, vacated);
     vacated.addAll(damagedFileNumbers);
     for (Piece piece : pieces) {
       piece.moved = piece.extent != null && vacated.contains(piece.extent.fileNumber());
@@ -90,7 +105,9 @@ final class SnapshotPlan {
    * snapshots copy the rest.
    */
   long getCopyBudgetBytes() {
-    return Math.max(MIN_COPY_BUDGET_BYTES, sharedBytes / COPY_BUDGET_DIVISOR);
+    return copiesAll
+        ? sharedBytes
+        : Math.max(MIN_COPY_BUDGET_BYTES, sharedBytes / COPY_BUDGET_DIVISOR);
   }
 
   private static List<Snapshot> joinAdjacentRanges(List<Snapshot> parts) {
@@ -127,14 +144,7 @@ final class SnapshotPlan {
    * Selects the files that are less than half in use, which bounds the disk at twice the content,
    * and merges small files as a binary counter carries, which bounds their number and the copying.
    */
-  private Set<Long> selectVacatedFiles() {
-    Map<Long, Long> usedBytesByFile = new HashMap<>();
-    for (Piece piece : pieces) {
-      if (piece.extent != null) {
-        usedBytesByFile.merge(piece.extent.fileNumber(), piece.extent.length(), Long::sum);
-        sharedBytes += piece.extent.length();
-      }
-    }
+  private Set<Long> selectVacatedFiles(Map<Long, Long> usedBytesByFile) {
     List<Map.Entry<Long, Long>> ascending = new ArrayList<>(usedBytesByFile.entrySet());
     ascending.sort(Comparator.comparingLong(Map.Entry::getValue));
     Set<Long> vacated = new HashSet<>();
@@ -143,7 +153,7 @@ final class SnapshotPlan {
     for (int index = 0; index < ascending.size(); index++) {
       long number = ascending.get(index).getKey();
       long usedBytes = ascending.get(index).getValue();
-      if (2 * usedBytes < Objects.requireNonNull(files.get(number)).contentBytes()) {
+      if (2 * usedBytes < getContentBytes(number)) {
         vacated.add(number);
       }
       if (SMALL_FILE_DIVISOR * usedBytes < sharedBytes
@@ -154,6 +164,28 @@ final class SnapshotPlan {
     }
     ascending.subList(0, mergedCount).forEach(file -> vacated.add(file.getKey()));
     return vacated;
+  }
+
+  private void vacateLeastUsedFiles(
+      Map<Long, Long> usedBytesByFile, long maxUnusedBytes, Set<Long> vacated) {
+    List<Map.Entry<Long, Long>> ascending = new ArrayList<>(usedBytesByFile.entrySet());
+    ascending.sort(
+        Comparator.comparingDouble(
+            file -> (double) file.getValue() / getContentBytes(file.getKey())));
+    long unusedBytes =
+        usedBytesByFile.keySet().stream().mapToLong(this::getContentBytes).sum() - sharedBytes;
+    for (Map.Entry<Long, Long> file : ascending) {
+      if (unusedBytes <= maxUnusedBytes) {
+        break;
+      }
+      copiesAll = true;
+      vacated.add(file.getKey());
+      unusedBytes -= getContentBytes(file.getKey()) - file.getValue();
+    }
+  }
+
+  private long getContentBytes(long fileNumber) {
+    return Objects.requireNonNull(files.get(fileNumber)).contentBytes();
   }
 
   private void moveShortRuns() {

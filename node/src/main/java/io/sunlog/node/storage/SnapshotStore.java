@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,13 +116,18 @@ final class SnapshotStore implements Closeable {
     return obsoleteFiles;
   }
 
-  /** The files of a save or a transfer in progress count as the next snapshot. */
-  VolumeBudget.Usage computeUsage(long spilledBytes, long logBytes) {
+  /**
+   * The files of a save or a transfer in progress count as the next snapshot. {@code spilledBytes}
+   * is null if the state has no spill file.
+   */
+  VolumeBudget.Usage computeUsage(@Nullable LongSupplier spilledBytes, long logBytes) {
     Map.Entry<Long, SnapshotContent> latest = snapshots.lastEntry();
     long latestBytes = latest == null ? 0 : latest.getValue().getManifest().getContentBytes();
     return new VolumeBudget.Usage(
-        keptFileBytes + obsoleteFiles.getPinnedBytes() + spilledBytes,
+        keptFileBytes + obsoleteFiles.getPinnedBytes(),
         Math.max(latestBytes, incoming.getContentBytes()),
+        spilledBytes == null ? 0 : spilledBytes.getAsLong(),
+        spilledBytes != null && latest != null && latest.getValue().isPaged() ? latestBytes : 0,
         logBytes);
   }
 
@@ -184,8 +190,12 @@ final class SnapshotStore implements Closeable {
     }
   }
 
-  /** {@code logLimitBytes} is only passed on. */
-  DiskEvent.SnapshotSaved saveSnapshot(LogPosition position, Snapshot content, long logLimitBytes)
+  /**
+   * The snapshot's data files get at most {@code maxUnusedBytes} besides its content. {@code
+   * logLimitBytes} is only passed on.
+   */
+  DiskEvent.SnapshotSaved saveSnapshot(
+      LogPosition position, Snapshot content, long maxUnusedBytes, long logLimitBytes)
       throws IOException {
     long fileNumber = ++lastFileNumber;
     scrubSharedFiles();
@@ -194,7 +204,12 @@ final class SnapshotStore implements Closeable {
         new TemporaryFile(fileSystem, FileKind.SNAPSHOT_DATA.getName(fileNumber))) {
       saved =
           storedParts.writeNextSnapshot(
-              file, fileNumber, position, content.getParts(), Set.copyOf(damagedFileNumbers));
+              file,
+              fileNumber,
+              position,
+              content.getParts(),
+              Set.copyOf(damagedFileNumbers),
+              maxUnusedBytes);
       lastWrittenBytes = file.getSize();
     }
     SnapshotContent stored = publishManifest(saved.getManifest());

@@ -56,7 +56,7 @@ public final class Storage implements Closeable {
   private @Nullable LogPosition deferredReset;
   private @Nullable FeedSizeLimit feedSizeLimit;
   private VolumeBudget volume = VolumeBudget.UNKNOWN;
-  private LongSupplier spilledBytes = () -> 0;
+  private @Nullable LongSupplier spilledBytes;
   private volatile @Nullable Exception failure;
 
   private Storage(
@@ -432,14 +432,19 @@ public final class Storage implements Closeable {
     snapshots
         .getObsoleteFiles()
         .deleteReleasedFiles(volume.isNearlyFull(snapshots.getLastWrittenBytes()));
-    long logLimitBytes = volume.computeLogLimit(computeUsage(), feed.computeSizeBytes());
-    DiskEvent saved = snapshots.saveSnapshot(request.position(), request.content(), logLimitBytes);
+    VolumeBudget.Usage usage = computeUsage();
+    DiskEvent saved =
+        snapshots.saveSnapshot(
+            request.position(),
+            request.content(),
+            volume.computeUnusedLimit(usage),
+            volume.computeLogLimit(usage, feed.computeSizeBytes()));
     feed.setSnapshotIndex(request.position().index());
     return saved;
   }
 
   private VolumeBudget.Usage computeUsage() {
-    return snapshots.computeUsage(spilledBytes.getAsLong(), logWriter.estimateSizeBytes());
+    return snapshots.computeUsage(spilledBytes, logWriter.estimateSizeBytes());
   }
 
   /** A start does not compute the records before a snapshot again, so they must be durable. */

@@ -97,7 +97,8 @@ final class StoredParts {
       long fileNumber,
       LogPosition position,
       List<Snapshot> parts,
-      Set<Long> damagedFileNumbers)
+      Set<Long> damagedFileNumbers,
+      long maxUnusedBytes)
       throws IOException {
     IdentityHashMap<Snapshot, Extent> extentsByPart = new IdentityHashMap<>(storedParts.size());
     for (StoredPart stored : storedParts) {
@@ -106,7 +107,8 @@ final class StoredParts {
         extentsByPart.put(part, stored.extent);
       }
     }
-    SnapshotPlan plan = new SnapshotPlan(parts, extentsByPart, manifest, damagedFileNumbers);
+    SnapshotPlan plan =
+        new SnapshotPlan(parts, extentsByPart, manifest, damagedFileNumbers, maxUnusedBytes);
     SnapshotDataFile.Output data =
         new SnapshotDataFile.Output(
             file, fileNumber, position, Long.reverse(position.index()) ^ (fileNumber << 24));

@@ -28,13 +28,22 @@ record VolumeBudget(LongSupplier volumeBytes, LongSupplier availableBytes) {
   /** A large volume's reserve lasts for far longer than a pin takes to end. */
   private static final long MAX_PIN_RESERVE_BYTES = 1L << 30;
 
+  /** The data files may always exceed their content by this part, which bounds their copying. */
+  private static final int MIN_UNUSED_DIVISOR = 8;
+
   /**
    * What a replica stores besides its feed.
    *
-   * @param snapshotFileBytes the files of the kept snapshots, of pins and of spilled parts
+   * @param snapshotFileBytes the files of the kept snapshots and of pins
    * @param snapshotBytes the content of the next snapshot, which a save or an install may all write
+   * @param maxSpilledBytes what one entry can spill before that save
    */
-  record Usage(long snapshotFileBytes, long snapshotBytes, long logBytes) {}
+  record Usage(
+      long snapshotFileBytes,
+      long snapshotBytes,
+      long spilledBytes,
+      long maxSpilledBytes,
+      long logBytes) {}
 
   /** Returns the size limit with which the feed and its slack fit beside {@code usage}. */
   long computeFeedLimit(Usage usage) {
@@ -61,6 +70,23 @@ record VolumeBudget(LongSupplier volumeBytes, LongSupplier availableBytes) {
     return Math.max(roomBytes - feedBytes, Math.min(usage.snapshotBytes(), roomBytes / 2));
   }
 
+  /**
+   * Returns by how much the next snapshot's data files may exceed its content, so that a spill and
+   * a further snapshot fit beside them and the smallest feed.
+   */
+  long computeUnusedLimit(Usage usage) {
+    long totalBytes = volumeBytes.getAsLong();
+    if (totalBytes <= 0 || usage.maxSpilledBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    long fileBytes =
+        computeRoomBytes(totalBytes, usage)
+            + usage.snapshotFileBytes()
+            - usage.logBytes()
+            - (long) (MIN_FEED_SHARE * totalBytes);
+    return Math.max(usage.snapshotBytes() / MIN_UNUSED_DIVISOR, fileBytes - usage.snapshotBytes());
+  }
+
   /** Returns whether pins must give way to a write of {@code writtenBytes}. */
   boolean isNearlyFull(long writtenBytes) {
     long totalBytes = volumeBytes.getAsLong();
@@ -69,11 +95,13 @@ record VolumeBudget(LongSupplier volumeBytes, LongSupplier availableBytes) {
     return totalBytes > 0 && availableBytes.getAsLong() < reserveBytes + writtenBytes;
   }
 
-  /** Returns what the present log and the feed can have together. */
+  /** Returns what the present log and the feed can have together. A spill may take the reserve. */
   private static long computeRoomBytes(long totalBytes, Usage usage) {
     return (long) (USABLE_SHARE * totalBytes)
         - usage.snapshotFileBytes()
         - usage.snapshotBytes()
+        - Math.max(
+            usage.spilledBytes(), usage.maxSpilledBytes() - (long) (RESERVED_SHARE * totalBytes))
         - LOG_GROWTH_BYTES;
   }
 }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class FeedSizeLimitTest {
   private static final long GIB = 1L << 30;
-  private static final VolumeBudget.Usage EMPTY = new VolumeBudget.Usage(0, 0, 0);
+  private static final VolumeBudget.Usage EMPTY = new VolumeBudget.Usage(0, 0, 0, 0, 0);
 
   private long volumeBytes = 1000 * GIB;
   private long availableBytes = 800 * GIB;

@@ -76,7 +76,7 @@ class SnapshotCompactionTest {
             savedContents.add(stored);
           }
         };
-    var _ = store.saveSnapshot(new LogPosition(1, index), content, Long.MAX_VALUE);
+    var _ = store.saveSnapshot(new LogPosition(1, index), content, Long.MAX_VALUE, Long.MAX_VALUE);
     store.deleteSnapshots(index, Set.of());
   }
 }

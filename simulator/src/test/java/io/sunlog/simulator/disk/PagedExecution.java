@@ -17,6 +17,8 @@ import io.sunlog.inventory.Command;
 import io.sunlog.inventory.CommandCodec;
 import io.sunlog.inventory.Inventory;
 import io.sunlog.inventory.InventoryFactory;
+import io.sunlog.node.storage.FeedRetention;
+import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.SpillFiles;
@@ -35,6 +37,9 @@ final class PagedExecution {
 
   /** Whether loads precede a command, as in a replica, or block it, as in an offline tool. */
   boolean defersLoads;
+
+  /** Whether a command may be running, so that a read would block it. */
+  boolean isApplying;
 
   /** Runs whenever a file is opened, as at the start of each load. */
   Runnable readListener = () -> {};
@@ -60,6 +65,14 @@ final class PagedExecution {
     pager.setResidentLimit(limitBytes);
     Payload version = Payload.ClusterVersion.getSupported(SCOPES);
     applyEntry(LogEntry.create(1, 1, 0, version), version);
+  }
+
+  /** Makes storage divide a volume of {@code sizeBytes}, as a replica's does. */
+  void setVolumeSize(long sizeBytes) {
+    storage.storage.setFeedSizeLimit(
+        new FeedSizeLimit(
+            FeedRetention.DEFAULT, () -> sizeBytes, () -> sizeBytes - disk.getUsedBytes()));
+    storage.storage.setSpilledBytes(pager::getSpilledBytes);
   }
 
   void setDiskBudget(long budgetBytes) {
@@ -103,8 +116,10 @@ final class PagedExecution {
     ExecutionState execution = state.getExecutionState();
     execution.setDefersLoads(defersLoads);
     while (true) {
+      isApplying = true;
       FeedRecord record =
           execution.applyEntry(entry, null, new ExecutionTimer(null), Integer.MAX_VALUE);
+      isApplying = false;
       if (record != null) {
         state.observeEntry(entry, payload);
         return record.expandCommands();

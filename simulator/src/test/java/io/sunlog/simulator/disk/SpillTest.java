@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.model.support.Digests;
 import io.sunlog.inventory.Command;
+import io.sunlog.inventory.SeatSelection;
 import io.sunlog.inventory.SeatSet;
 import io.sunlog.inventory.Section;
 import io.sunlog.statemachine.PagedSnapshot;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The changed parts of evicted events move to a file once they exceed their share of the heap. */
 class SpillTest {
@@ -110,19 +110,42 @@ class SpillTest {
     assertSameState();
   }
 
-  /** No snapshot can be captured within an entry, so nothing limits what that spills. */
+  /**
+   * CRASH-480: no snapshot can be captured within an entry, so it can spill the whole state. The
+   * first two rounds leave the data files as large as they get.
+   */
   @Test
-  @ExpectedToFail(value = "CRASH-480", withExceptions = AssertionError.class)
-  void oneEntrySpillsNoMoreThanItsShareOfTheVolume() throws IOException {
-    moveSeat(1);
+  void entryThatChangesEveryOrderFitsTheVolumeOfTheBudget() throws IOException {
+    List<Command.CheckIn> checkIns = new ArrayList<>();
+    String text = "x".repeat(256);
+    for (String eventId : listEventIds()) {
+      for (int seat = 0; seat < 160; seat++) {
+        int[] seats = {seat};
+        var order = new Command.CreateOrder(eventId, text, new SeatSelection.Named(seats), text);
+        long orderId = execution.applyCommands(List.of(order)).getFirst().entry().getIndex();
+        checkIns.add(new Command.CheckIn(eventId, orderId, seats, ""));
+      }
+    }
     execution.saveSnapshot();
-    execution.setDiskBudget(DISK_BUDGET_BYTES);
+    long volumeBytes = 4 * execution.disk.getUsedBytes();
+    execution.setVolumeSize(volumeBytes);
+    // The feed's minimum, the reserve, and what a file system withholds.
+    execution.disk.setCapacity(volumeBytes * 85 / 100);
 
-    List<Command> commands = new ArrayList<>(createBlocks());
-    commands.addAll(createMoves(2));
-    applyCommands(commands);
-
-    assertThat(execution.pager.getSpilledBytes()).isLessThan(DISK_BUDGET_BYTES / 8);
+    // A page has 16 orders, and an event 10 pages.
+    int[] changedPageCounts = {4, 2, 10, 10};
+    for (int round = 0; round < changedPageCounts.length; round++) {
+      List<Command> commands = new ArrayList<>();
+      for (int page = 0; page < checkIns.size() / 16; page++) {
+        if (page % 10 < changedPageCounts[round]) {
+          commands.add(checkIns.get(16 * page + round));
+        }
+      }
+      execution.applyCommands(commands);
+      assertThat(execution.pager.getSpilledBytes())
+          .isGreaterThan(volumeBytes / 4 * changedPageCounts[round] / 15);
+      execution.saveSnapshot();
+    }
   }
 
   @Test

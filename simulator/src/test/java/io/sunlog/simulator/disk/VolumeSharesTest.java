@@ -48,6 +48,17 @@ class VolumeSharesTest {
   }
 
   @Test
+  void feedLeavesRoomForASpillOfAPagedState() throws IOException {
+    fixture.storage.setSpilledBytes(() -> 0);
+    saveSnapshot(20 * MIB);
+
+    savedContents.getFirst().setDamageListener((_, _) -> {});
+
+    // The spill takes the reserve of 8 MiB, and 12 MiB of the feed's room.
+    assertThat(computeFeedLimit(fixture) * 9 / 8).isBetween(43L * MIB, 44L * MIB);
+  }
+
+  @Test
   void feedMakesRoomAsSoonAsTheSizeOfAnIncomingSnapshotIsKnown() throws IOException {
     SnapshotDescriptor snapshot = saveSnapshot(20 * MIB).snapshot();
     StorageFixture receiver = createFixture(new MemoryFileSystem(2));

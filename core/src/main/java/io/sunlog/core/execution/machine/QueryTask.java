@@ -214,13 +214,6 @@ public final class QueryTask {
     }
     byte[] query = batch.getQuery(position);
     long scope = batch.getScope(batch.getScopeSlot(position));
-    Pager pager = state.getPager();
-    if (pager != null
-        && query != null
-        && !pager.isScopeResident(scope)
-        && deferQuery(pager, query, batch.getScopeSlot(position))) {
-      return;
-    }
     ScopeLocks.Stripe stripe = state.getLocks().getStripe(scope);
     long conflictId;
     long index;
@@ -231,6 +224,10 @@ public final class QueryTask {
     try {
       checkInvariant(
           stripe.lastIndex != ScopeLocks.INCOMPLETE, "a query's scope has a failed command");
+      // The command for which the lock was held may have evicted the query's unit.
+      if (deferQuery(query, batch.getScopeSlot(position))) {
+        return;
+      }
       conflictId = findConflict(query, scope, stripe);
       if (conflictId == NO_CONFLICT && query != null) {
         try {
@@ -246,6 +243,10 @@ public final class QueryTask {
       index = Math.max(startIndex, stripe.lastIndex);
     } finally {
       stripe.releaseLock();
+    }
+    // An eviction needs no lock, and a unit that the query then fails to load awaits its repair.
+    if (failure != null && deferQuery(query, batch.getScopeSlot(position))) {
+      return;
     }
     if (test != null) {
       test.recordVerdict(position, batch.getCount(), conflictId);
@@ -267,7 +268,11 @@ public final class QueryTask {
   /**
    * Returns whether {@code query} waits for a load, with the others of its scope's {@code slot}.
    */
-  private boolean deferQuery(Pager pager, byte[] query, int slot) {
+  private boolean deferQuery(byte @Nullable [] query, int slot) {
+    Pager pager = state.getPager();
+    if (pager == null || query == null || pager.isScopeResident(batch.getScope(slot))) {
+      return false;
+    }
     if (coldSlots.get(slot)) {
       return true;
     }
