@@ -1,5 +1,6 @@
 package io.sunlog.inventory;
 
+import io.sunlog.inventory.Command.EventCommand;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.SpillFile;
 import io.sunlog.statemachine.StateMachine;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The inventory's pager. A unit is an event, named by its id, a search of the order index, an
  * answer of {@link ColdReservations}, or room for unsaved parts.
  */
-record EventPager(EventStore store, ColdReservations reservations, Inventory inventory)
+record EventPager(
+    EventStore store, ColdReservations reservations, GroupLoads groupLoads, Inventory inventory)
     implements Pager {
   /** Each load spills first, so this unit needs only a name that no event has. */
   private static final String SPILL_UNIT = "!spill";
@@ -71,10 +73,41 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
   @Override
   public List<String> findCommandLoads(byte[] command) {
     List<String> eventIds =
-        store.isFullyResident() ? List.of() : selectLoads(inventory.listNeededEvents(command));
+        store.isFullyResident() ? List.of() : selectLoads(listNeededUnits(command));
     return eventIds.isEmpty() && store.getEvictedChanges().needsSpill()
         ? List.of(SPILL_UNIT)
         : eventIds;
+  }
+
+  /** Each write that a group limits can load one more of its events. */
+  @Override
+  public long estimateLoadBytes(byte[] command) {
+    long loadBytes = Pager.super.estimateLoadBytes(command);
+    if (store.getTotals().getGroups().hasMembers()) {
+      List<EventCommand> writes = listWrites(command);
+      WorkingSet workingSet = inventory.createWorkingSet(writes);
+      for (EventCommand write : writes) {
+        String groupId = workingSet.findLimitingGroup(write);
+        loadBytes += groupId == null ? 0 : groupLoads.measureNextEvent(groupId);
+      }
+    }
+    return loadBytes;
+  }
+
+  /** Returns the units that {@code command} would use now. Other threads get an estimate. */
+  private List<String> listNeededUnits(byte[] command) {
+    List<EventCommand> writes = listWrites(command);
+    return writes.isEmpty()
+        ? CommandCodec.listEventIds(command)
+        : inventory.createWorkingSet(writes).listUnits(writes, groupLoads);
+  }
+
+  private static List<EventCommand> listWrites(byte[] command) {
+    return switch (CommandCodec.decodeIfValid(command)) {
+      case Command.Transaction transaction -> transaction.writes();
+      case EventCommand write -> List.of(write);
+      case null, default -> List.of();
+    };
   }
 
   @Override
@@ -102,8 +135,10 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
     }
   }
 
-  private List<String> selectLoads(List<String> eventIds) {
-    return eventIds.stream().filter(store::needsLoad).toList();
+  private List<String> selectLoads(List<String> units) {
+    return units.stream()
+        .filter(unit -> GroupLoads.isSearchUnit(unit) || store.needsLoad(unit))
+        .toList();
   }
 
   @Override
@@ -119,6 +154,10 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
   @Override
   public void loadUnit(String unit, Runnable progress) throws IOException {
     store.getEvictedChanges().spillIfNeeded(progress);
+    if (GroupLoads.isSearchUnit(unit)) {
+      groupLoads.loadSearch(unit);
+      return;
+    }
     OrderIndex.Search search = OrderIndex.Search.parseUnit(unit);
     if (search != null) {
       var _ = store.getOrderIndex().loadEvents(search);
@@ -146,7 +185,7 @@ record EventPager(EventStore store, ColdReservations reservations, Inventory inv
 
   @Override
   public void reserveForCommand(byte[] command) {
-    store.reserveForCommand(inventory.listNeededEvents(command));
+    store.reserveForCommand(listNeededUnits(command));
   }
 
   @Override

@@ -319,6 +319,10 @@ final class EventStore {
     return evictedBytes == 0;
   }
 
+  boolean hasDamage() {
+    return hasDamage;
+  }
+
   boolean isScopeResident(long scope) {
     return isFullyResident() || residentEvents.containsScope(scope);
   }

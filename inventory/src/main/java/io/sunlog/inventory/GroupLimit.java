@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A group's limit on each buyer's seats. It counts in the events themselves, so no change of a
- * hold, an order or a member has to update anything else.
+ * A group's limit on the seats of a buyer who has none outside {@code eventIds}. It counts in the
+ * events themselves, so no change of a hold, an order or a member has to update anything else.
  */
 record GroupLimit(EventStore events, List<String> eventIds, int maxSeatsPerBuyer) {
   boolean isExceeded(String buyer, int addedCount) {

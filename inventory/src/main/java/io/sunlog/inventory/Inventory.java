@@ -64,6 +64,7 @@ public final class Inventory implements StateMachine {
 
   private final EventStore events;
   private final ColdReservations coldReservations;
+  private final GroupLoads groupLoads;
   private final EventTotals totals;
   private final CommandPrefetcher prefetcher;
 
@@ -86,6 +87,7 @@ public final class Inventory implements StateMachine {
   Inventory(EventStore events, long appliedIndex) {
     this.events = events;
     coldReservations = new ColdReservations(events);
+    groupLoads = new GroupLoads(events);
     this.appliedIndex = appliedIndex;
     totals = events.getTotals();
     prefetcher = new CommandPrefetcher(events.getResidentEvents(), events.getSchedule());
@@ -214,7 +216,7 @@ public final class Inventory implements StateMachine {
 
   @Override
   public Optional<Pager> getPager() {
-    return Optional.of(new EventPager(events, coldReservations, this));
+    return Optional.of(new EventPager(events, coldReservations, groupLoads, this));
   }
 
   @Override
@@ -352,34 +354,37 @@ public final class Inventory implements StateMachine {
     return appliedIndex;
   }
 
-  /** Returns the events that {@code command} would use now. Other threads get an estimate. */
-  List<String> listNeededEvents(byte[] command) {
-    return switch (CommandCodec.decodeIfValid(command)) {
-      case Transaction transaction -> createWorkingSet().listEventIds(transaction.writes());
-      case EventCommand write -> createWorkingSet().listEventIds(List.of(write));
-      case null, default -> CommandCodec.listEventIds(command);
-    };
-  }
-
-  private WorkingSet createWorkingSet() {
-    return new WorkingSet(events, diskBudgetBytes == 0 ? Long.MAX_VALUE : memoryBudgetBytes);
+  /**
+   * From version 4 on, writes that the budget does not limit may together need as much as one write
+   * can: an event of the largest size, beside any indexes.
+   */
+  WorkingSet createWorkingSet(List<EventCommand> writes) {
+    if (diskBudgetBytes == 0) {
+      return new WorkingSet(events, Long.MAX_VALUE);
+    }
+    long extraBytes =
+        enabledVersion >= 4 && writes.stream().noneMatch(WorkingSet::isLimitedByBudget)
+            ? Math.min(
+                totals.getIndexBytes() + MAX_OVERSHOOT_BYTES, Long.MAX_VALUE - memoryBudgetBytes)
+            : 0;
+    return new WorkingSet(events, memoryBudgetBytes + extraBytes);
   }
 
   private Result applyTransaction(long index, long timeMillis, Transaction transaction) {
-    int excessWrite = createWorkingSet().findExcessWrite(transaction.writes());
+    List<EventCommand> writes = transaction.writes();
+    int excessWrite = createWorkingSet(writes).findExcessWrite(writes);
     if (excessWrite >= 0) {
       return new Result.Aborted(excessWrite, new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED));
     }
     if (enabledVersion >= 4) {
-      unneededEventBytes =
-          totals.getEventBytes() - createWorkingSet().measureEvents(transaction.writes());
+      unneededEventBytes = totals.getEventBytes() - createWorkingSet(writes).measureEvents(writes);
     }
     Result result =
         TransactionExecutor.executeWrites(
             events, index, timeMillis, transaction, this::applyToEvent);
     unneededEventBytes = NO_TRANSACTION;
     if (!result.isRejection()) {
-      for (EventCommand write : transaction.writes()) {
+      for (EventCommand write : writes) {
         indexNewOrder(events.findEvent(write.eventId()), write);
       }
     }
@@ -413,13 +418,15 @@ public final class Inventory implements StateMachine {
   private Result changeGroupedEvent(long index, long timeMillis, Event event, EventCommand write) {
     String groupId = event.getTimes().group();
     int limit = totals.getGroups().getLimit(groupId);
-    if (limit == 0 || !WorkingSet.isLimitedByGroup(write)) {
+    String buyer = limit == 0 ? null : GroupLoads.findBuyer(write);
+    if (buyer == null) {
       return changeEvent(index, timeMillis, event, write);
     }
-    if (createWorkingSet().findExcessWrite(List.of(write)) >= 0) {
+    if (createWorkingSet(List.of(write)).findExcessWrite(List.of(write)) >= 0) {
       return new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
     }
-    event.setGroupLimit(new GroupLimit(events, totals.getGroups().listMembers(groupId), limit));
+    List<String> eventIds = groupLoads.listCountedEvents(groupId, buyer, appliedIndex, timeMillis);
+    event.setGroupLimit(new GroupLimit(events, eventIds, limit));
     Result result = changeEvent(index, timeMillis, event, write);
     event.setGroupLimit(null);
     return result;

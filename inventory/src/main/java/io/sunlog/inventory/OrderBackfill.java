@@ -19,7 +19,7 @@ final class OrderBackfill {
   private static final String COMPLETE = OrderIndexRun.ID_PREFIX;
 
   private final EventStore store;
-  private boolean started;
+  private volatile boolean started;
 
   /** The index has the orders of all events up to this one. Any thread may read it. */
   private volatile String lastEventId = "";
@@ -45,6 +45,10 @@ final class OrderBackfill {
 
   boolean isStarted() {
     return started;
+  }
+
+  boolean hasAllOrders() {
+    return started && (rebuiltRun > 0 || lastEventId.equals(COMPLETE));
   }
 
   /** Starts to add all orders again, if the runs have over twice their entries and one more run. */

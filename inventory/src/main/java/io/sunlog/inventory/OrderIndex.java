@@ -121,6 +121,17 @@ final class OrderIndex {
     return searchTail(search, present, new Progress(entryCount, List.copyOf(found)));
   }
 
+  /** Returns whether the search that has returned {@code found} can have {@code eventId}. */
+  static boolean mayInclude(List<String> found, String eventId) {
+    return Collections.binarySearch(found, eventId) >= 0
+        || (found.size() == MAX_FOUND_EVENTS && eventId.compareTo(found.getLast()) > 0);
+  }
+
+  /** Returns an upper bound of the entries that are in memory. */
+  int countTailEntries() {
+    return tail.chunks().size() * OrderIndexChunk.CAPACITY;
+  }
+
   int getFirstRun() {
     return tail.firstRun();
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The pending openings and closings of all events, resident or not. It is derived state. */
 final class SaleTimetable {
-  private static final int MAX_DUE_COMMANDS = 1024;
+  private static final int MAX_DUE_COMMANDS = 32_768;
 
   private record Item(String eventId, SaleTimes times) {}
 

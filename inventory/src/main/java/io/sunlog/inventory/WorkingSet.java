@@ -1,9 +1,12 @@
 package io.sunlog.inventory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sunlog.inventory.Command.EventCommand;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events that one command needs in memory together. It loads none of them. Other threads than
@@ -21,9 +24,10 @@ final class WorkingSet {
     allEventsFit = events.getTotals().getModelledBytes() < availableBytes;
   }
 
-  /** Returns whether {@code write} can raise a buyer's number of seats. */
-  static boolean isLimitedByGroup(EventCommand write) {
-    return write instanceof Command.SeatRequest || write instanceof Command.TransferOrder;
+  /** Returns whether the budget rejects {@code write}, which a transaction may contain, alone. */
+  static boolean isLimitedByBudget(EventCommand write) {
+    return GroupLoads.findBuyer(write) != null
+        || (write instanceof Command.SetBlocked set && set.blocked());
   }
 
   /** Returns the position of the first of {@code writes} whose events do not fit, or -1. */
@@ -31,31 +35,51 @@ final class WorkingSet {
     return allEventsFit ? -1 : addWrites(writes);
   }
 
-  /** Returns the events of {@code writes}, or only the first one's if they do not fit together. */
-  List<String> listEventIds(List<EventCommand> writes) {
-    return addWrites(writes) < 0 ? List.copyOf(eventIds) : List.of(writes.getFirst().eventId());
+  /** Returns what {@code writes} need loaded, or the first one's event if they do not fit. */
+  List<String> listUnits(List<EventCommand> writes, GroupLoads groupLoads) {
+    if (findExcessWrite(writes) >= 0) {
+      return List.of(writes.getFirst().eventId());
+    }
+    Set<String> units = new LinkedHashSet<>();
+    for (EventCommand write : writes) {
+      units.add(write.eventId());
+      String groupId = findLimitingGroup(write);
+      if (groupId != null) {
+        units.addAll(groupLoads.listUnits(groupId, requireNonNull(GroupLoads.findBuyer(write))));
+      }
+    }
+    return List.copyOf(units);
+  }
+
+  /** Returns the group whose limit applies to {@code write}, or null. */
+  @Nullable String findLimitingGroup(EventCommand write) {
+    EventGroups groups = events.getTotals().getGroups();
+    EventEntry.Summary event =
+        groups.hasMembers() && GroupLoads.findBuyer(write) != null
+            ? events.findSummary(write.eventId())
+            : null;
+    return event == null || groups.getLimit(event.times().group()) == 0
+        ? null
+        : event.times().group();
   }
 
   /** Returns the modelled size of the events of {@code writes}, which fit together. */
   long measureEvents(List<EventCommand> writes) {
     long eventBytes = 0;
-    for (String eventId : listEventIds(writes)) {
+    var _ = addWrites(writes);
+    for (String eventId : eventIds) {
       eventBytes += events.findModelledBytes(eventId);
     }
     return eventBytes;
   }
 
   private int addWrites(List<EventCommand> writes) {
-    EventGroups groups = events.getTotals().getGroups();
     for (int ordinal = 0; ordinal < writes.size(); ordinal++) {
       EventCommand write = writes.get(ordinal);
       addEvent(write.eventId());
-      EventEntry.Summary event =
-          groups.hasMembers() && isLimitedByGroup(write)
-              ? events.findSummary(write.eventId())
-              : null;
-      if (event != null && groups.getLimit(event.times().group()) != 0) {
-        groups.listMembers(event.times().group()).forEach(this::addEvent);
+      String groupId = findLimitingGroup(write);
+      if (groupId != null) {
+        events.getTotals().getGroups().listMembers(groupId).forEach(this::addEvent);
       }
       if (availableBytes <= 0 && eventIds.size() > 1) {
         return ordinal;

@@ -120,7 +120,6 @@ final class BudgetOvershootTest {
 
   /** The manual does not list refunds among the operations that the budget rejects. */
   @Test
-  @ExpectedToFail(value = "OTHER-391", withExceptions = AssertionError.class)
   void transactionOfRefundsCommitsAtTheBudget() {
     driver.enableVersion(4);
     List<Command.EventCommand> refunds = new ArrayList<>();
@@ -138,6 +137,37 @@ final class BudgetOvershootTest {
     Result result = driver.applyCommand(new Command.Transaction(refunds));
 
     assertThat(result).isInstanceOf(Result.Committed.class);
+  }
+
+  @Test
+  void transactionOfRefundsKeepsItsResultUnderVersion3() {
+    assertThat(refundAtTheBudget(3, 1, 2))
+        .isEqualTo(new Result.Aborted(1, new Result.Rejected(Rejection.MEMORY_BUDGET_EXCEEDED)));
+  }
+
+  /** Each event has 3.3 MB, and all of a transaction's events must be in memory together. */
+  @Test
+  @ExpectedToFail(value = "OTHER-391", withExceptions = AssertionError.class)
+  void transactionOfRefundsCommitsAlthoughItsEventsDoNotFitInMemory() {
+    assertThat(refundAtTheBudget(4, Limits.MAX_EVENT_SEATS, 4))
+        .isInstanceOf(Result.Committed.class);
+  }
+
+  private Result refundAtTheBudget(int version, int seatCount, int eventCount) {
+    driver.enableVersion(version);
+    List<Command.EventCommand> refunds = new ArrayList<>();
+    for (int number = 0; number < eventCount; number++) {
+      String eventId = "e" + number;
+      driver.applyCommand(
+          new Command.CreateEvent(eventId, List.of(new Section("a", seatCount, 0)), 0, true));
+      var seats = new SeatSelection.Named(new int[] {0});
+      var order =
+          (Result.Sold) driver.applyCommand(new Command.CreateOrder(eventId, "ada", seats, ""));
+      refunds.add(new Command.RefundOrder(eventId, "ada", order.orderId()));
+    }
+    driver.setMemoryBudget(1000);
+    driver.machine.setDiskBudget(Long.MAX_VALUE);
+    return driver.applyCommand(new Command.Transaction(refunds));
   }
 
   private Result updateEvent(Long closesAtMillis, String group) {

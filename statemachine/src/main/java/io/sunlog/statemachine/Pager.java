@@ -54,6 +54,11 @@ public interface Pager {
     return 0;
   }
 
+  /** Returns the heap of the units that {@code command} would load now, or 0 if there are none. */
+  default long estimateLoadBytes(byte[] command) {
+    return findCommandLoads(command).stream().mapToLong(this::getUnitBytes).sum();
+  }
+
   /** Makes {@code unit} resident if it exists. If that throws, the unit counts as damaged. */
   void loadUnit(String unit) throws IOException;
 

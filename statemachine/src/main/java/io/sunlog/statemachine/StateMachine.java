@@ -214,8 +214,9 @@ public interface StateMachine {
 
   /**
    * Like {@link #getDueCommands(long, Set)}, for commands that are due at a wall time. The leader
-   * calls it from {@link Timetable#nextDueMillis} on. {@link #apply} gets no wall time, so a
-   * command should name the time for which it was scheduled.
+   * proposes them from {@link Timetable#nextDueMillis} on, and shortly before that counts those of
+   * a later time. {@link #apply} gets no wall time, so a command should name the time for which it
+   * was scheduled.
    *
    * @param wallTimeMillis the median of the replicas' wall clocks, which can decrease
    */

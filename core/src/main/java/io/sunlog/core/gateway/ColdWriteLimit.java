@@ -1,5 +1,6 @@
 package io.sunlog.core.gateway;
 
+import io.sunlog.core.model.memory.LoadSizes;
 import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
@@ -12,20 +13,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the units on disk that a gateway's pending writes need. Once such a write is in the log,
- * all later entries wait for its load, so only its admission can confine the wait to its caller. It
- * is thread-safe. See journal/hang-373-cold-writes-delay-a-sale.md.
+ * Bounds the units on disk that a gateway's pending writes need. The leader delays such writes,
+ * which would otherwise take the room of all other requests. It is thread-safe. See
+ * journal/hang-373-cold-writes-delay-a-sale.md.
  */
 final class ColdWriteLimit {
-  /** The loads of this much of the inventory take up to 0.2 s. */
+  /** For each size class. The loads of this much of the inventory take up to 0.2 s. */
   private static final long MAX_PENDING_BYTES = 48 << 20;
-
-  // Small, medium and large loads each have that limit, so that a flood keeps out no smaller one.
-  private static final long MEDIUM_LOAD_BYTES = 256 << 10;
-  private static final long LARGE_LOAD_BYTES = 8 << 20;
-
-  /** The fixed cost of a load, as a size. */
-  private static final long MIN_UNIT_BYTES = 32 << 10;
 
   /** The units of the writes that one channel has admitted since it last closed its batches. */
   final class Charge {
@@ -77,7 +71,7 @@ final class ColdWriteLimit {
   private volatile @Nullable Pager publishedPager;
   private final Map<String, PendingUnit> pendingUnits = new HashMap<>();
 
-  private final long[] pendingBytes = new long[3];
+  private final long[] pendingBytes = new long[LoadSizes.CLASS_COUNT];
 
   void publishPager(@Nullable Pager pager) {
     publishedPager = pager;
@@ -91,10 +85,10 @@ final class ColdWriteLimit {
   private synchronized boolean tryAddUnits(List<String> units, long[] sizes) {
     long addedBytes = 0;
     for (int index = 0; index < sizes.length; index++) {
-      sizes[index] = Math.max(sizes[index], MIN_UNIT_BYTES);
+      sizes[index] = Math.max(sizes[index], LoadSizes.MIN_BYTES);
       addedBytes += pendingUnits.containsKey(units.get(index)) ? 0 : sizes[index];
     }
-    int sizeClass = addedBytes < MEDIUM_LOAD_BYTES ? 0 : addedBytes < LARGE_LOAD_BYTES ? 1 : 2;
+    int sizeClass = LoadSizes.computeClass(addedBytes);
     if (addedBytes > 0 && pendingBytes[sizeClass] >= MAX_PENDING_BYTES) {
       return false;
     }

@@ -57,7 +57,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An inventory that is paged from storage behaves as one that stays in memory. */
 class PagedInventoryTest implements SnapshotReader {
@@ -610,7 +609,6 @@ class PagedInventoryTest implements SnapshotReader {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-190", withExceptions = AssertionError.class)
   void firstOrderOfABuyerDoesNotLoadTheWholeGroup() throws IOException {
     startReplica(disk);
     fillEvents(200);

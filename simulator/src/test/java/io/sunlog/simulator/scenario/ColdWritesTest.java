@@ -1,5 +1,7 @@
 package io.sunlog.simulator.scenario;
 
+import static io.sunlog.core.state.context.ProtocolEvent.ELECTION_WON;
+import static io.sunlog.core.state.context.ProtocolEvent.HANDOFF_COMPLETED;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes to events that do not fit in memory together delay a sale by less than 2 s. */
 class ColdWritesTest extends Scenario {
@@ -39,11 +41,41 @@ class ColdWritesTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-373", withExceptions = AssertionError.class)
   void writesThatAlternateBetweenTwoEventsDoNotDelayASale() {
     startWithLargeEvents(2);
 
     submitAheadOfASale(createOrders(number -> number % 2));
+  }
+
+  /** Each gateway admits its two events, and each write is a batch of its own. */
+  @Test
+  void writesThroughAllReplicasDelayNeitherASaleNorTheLeader() {
+    startWithLargeEvents(2 * getAllReplicas().length);
+    startLoad(TOKYO_1);
+    List<Call> calls = new ArrayList<>();
+    for (int number = 0; number < 10; number++) {
+      for (int gateway : getAllReplicas()) {
+        String eventId = "e" + (2 * gateway + number % 2);
+        calls.add(submitWrite(gateway, InventoryRequests.createOrder(eventId, "ann", number)));
+      }
+      cluster.runFor(ofMillis(5));
+    }
+    cluster.runFor(ofSeconds(5));
+
+    assertLoadSucceeded(ofSeconds(2));
+    calls.forEach(this::awaitOk);
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertThat(getEvents(HANDOFF_COMPLETED)).isEmpty();
+  }
+
+  @Test
+  void salePassesTheWritesOfItsOwnBatch() {
+    startWithLargeEvents(2);
+    createOrders(number -> number % 2).forEach(order -> cluster.submitRequest(TOKYO_1, order));
+
+    Call sale = submitWrite(TOKYO_1, InventoryRequests.createOrder(EVENT_ID, "bob", SEAT));
+
+    assertThat(awaitOk(sale).getLatency()).isLessThan(ofSeconds(2));
   }
 
   private void startWithLargeEvents(int eventCount) {

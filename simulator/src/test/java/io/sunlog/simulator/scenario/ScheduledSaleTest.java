@@ -94,7 +94,6 @@ class ScheduledSaleTest extends Scenario {
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-392", withExceptions = AssertionError.class)
   void manySalesWithOneOpeningTimeAllOpenOnTime() {
     int saleCount = 2000;
     builder.setSegmentBytes(1 << 20);

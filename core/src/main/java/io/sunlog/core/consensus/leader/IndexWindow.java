@@ -127,6 +127,11 @@ final class IndexWindow {
     }
   }
 
+  /** Makes the next {@link #resizeForDemand} leave room for {@code commandCount} commands. */
+  void expectDemand(int commandCount) {
+    peakDemand = Math.max(peakDemand, commandCount);
+  }
+
   private static int computeSize(long demand) {
     long size = DEMAND_MULTIPLE * demand;
     return size <= Payload.WindowSize.MIN_SIZE

@@ -29,6 +29,9 @@ final class Leadership {
   private static final long REJOIN_REPEAT_INTERVAL_NANOS = 2000 * Timeouts.MILLISECOND;
   private static final long SCHEDULING_INTERVAL_NANOS = 50 * Timeouts.MILLISECOND;
 
+  /** The interval at which the index window is sized for the timetable's next two intervals. */
+  private static final long LOOKAHEAD_INTERVAL_NANOS = 500 * Timeouts.MILLISECOND;
+
   /** The indexes that the first flush may append, in about a millisecond of uncompiled code. */
   private static final int FIRST_FLUSH_INDEX_COUNT = 256;
 
@@ -44,8 +47,10 @@ final class Leadership {
   private final BatchSlicer slicer = new BatchSlicer();
   private final AppendWindow window;
   private final IndexWindow indexWindow;
+  private final LoadWindow loadWindow;
   private final LeaderHealth health;
   private final ReplicaContext.Stopwatch sinceScheduling;
+  private final ReplicaContext.Stopwatch sinceLookahead;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
 
   /** The index of the first entry, or the last one of its padding. */
@@ -89,7 +94,9 @@ final class Leadership {
     this.window = window;
     window.startLeadership();
     this.health = health;
+    loadWindow = new LoadWindow(applier);
     sinceScheduling = context.createStopwatch();
+    sinceLookahead = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(
         sinceRejoin,
@@ -188,18 +195,36 @@ final class Leadership {
     }
   }
 
+  /** Returns the loads of the commands of {@code batch} that no entry has yet, or null. */
+  LoadWindow.@Nullable Demand measureLoads(CommandBatch batch) {
+    return loadWindow.measureDemand(batch, slicer.getNextOrdinal(batch));
+  }
+
   /**
-   * Appends the commands of {@code proposal} that the window admits, and returns it to {@code
-   * queue} if any remain. The batch of an {@code intent} is not divided.
+   * Appends the commands of {@code proposal} that the window and {@code loads} admit, and returns
+   * it to {@code queue} if any remain. The batch of an {@code intent} is not divided.
    */
-  void appendAdmittedCommands(Proposal proposal, @Nullable IntentId intent, ProposalQueue queue) {
+  void appendAdmittedCommands(
+      Proposal proposal,
+      @Nullable IntentId intent,
+      LoadWindow.@Nullable Demand loads,
+      ProposalQueue queue) {
     CommandBatch batch = proposal.batch();
     boolean divisible = intent == null && !batch.isScheduled();
-    int count =
-        window.admitCommands(batch, divisible ? slicer.getNextOrdinal(batch) : 0, divisible);
+    int fromOrdinal = divisible ? slicer.getNextOrdinal(batch) : 0;
+    CommandBatch loadable =
+        divisible && loads != null
+            ? batch.sliceCommands(0, fromOrdinal + loads.getAdmittedCount())
+            : batch;
+    int count = window.admitCommands(loadable, fromOrdinal, divisible);
     if (count == 0) {
       queue.restoreFirst(proposal);
-    } else if (!divisible) {
+      return;
+    }
+    if (loads != null) {
+      loadWindow.addCharge(loads, log.getLastIndex() + count);
+    }
+    if (!divisible) {
       appendWholeBatch(batch, intent);
     } else {
       BatchSlicer.Slice slice = slicer.takeSlice(batch, count);
@@ -251,6 +276,7 @@ final class Leadership {
     if (timetableWait != null) {
       context.requestFlushBy(context.getNowNanos() + timetableWait.getRemainingNanos());
     }
+    prepareIndexWindow(wallTimeMillis);
     scheduledScopes
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS));
@@ -261,6 +287,19 @@ final class Leadership {
         wallTimeMillis,
         scopesInFlight,
         dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
+  }
+
+  /** The window takes a commit to grow, so it must do that before many commands are due. */
+  private void prepareIndexWindow(long wallTimeMillis) {
+    long endMillis = wallTimeMillis + 2 * LOOKAHEAD_INTERVAL_NANOS / Timeouts.MILLISECOND;
+    if (applier.getTimetable().nextDueMillis() <= endMillis
+        && sinceLookahead.restartIfElapsed(LOOKAHEAD_INTERVAL_NANOS)) {
+      applier.requestDueCommands(
+          log.getConfirmedLogTimeMillis(),
+          endMillis,
+          Set.of(),
+          commands -> indexWindow.expectDemand(commands.size()));
+    }
   }
 
   /** Requests a flush for the end of a wait that has not ended. */

@@ -9,6 +9,7 @@ import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.IntentId;
+import io.sunlog.core.model.memory.LoadSizes;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ProposalRouter {
   private static final long NO_GRANT = 0;
   private static final long ALL_GRANTS = -1;
+
+  /** Each batch that is found to need loads takes several microseconds of the flush. */
+  private static final int MAX_FLUSH_AWAITING_COUNT = 1024;
 
   private final ReplicaContext context;
   private final LocalState local;
@@ -41,11 +46,17 @@ final class ProposalRouter {
   /** Batches that wait for a grant's entry or revocation, without delaying any other. */
   private final ProposalQueue deferred;
 
+  /** For each size class, the batches of one scope that wait for the {@link LoadWindow}. */
+  private final ProposalQueue[] awaitingLoads = new ProposalQueue[LoadSizes.CLASS_COUNT];
+
   private final ProposalQueue[] outgoing;
   private final ReplicaContext.Stopwatch[] sinceSend;
   private final ReplicaContext.Stopwatch sinceRetry;
   private final ReplicaContext.Stopwatch sinceForwardByLeader;
   private long observedChangeCount;
+
+  /** The batches that the present flush has added to {@link #awaitingLoads}. */
+  private int flushAwaitingCount;
 
   ProposalRouter(ReplicaContext context, LocalState local, LeaseHolder holder, Applier applier) {
     splitScopeLister = applier::listSplitScopes;
@@ -55,6 +66,7 @@ final class ProposalRouter {
     routed = new RoutedProposals(context, holder.getWitness());
     incoming = new ProposalQueue(context);
     deferred = new ProposalQueue(context);
+    Arrays.setAll(awaitingLoads, _ -> new ProposalQueue(context));
     outgoing = new ProposalQueue[context.getReplicaCount()];
     Arrays.setAll(outgoing, _ -> new ProposalQueue(context));
     sinceSend = new ReplicaContext.Stopwatch[outgoing.length];
@@ -83,27 +95,60 @@ final class ProposalRouter {
     requeueProposals();
     IndexWindow indexWindow = leadership.getIndexWindow();
     long flushEndIndex = leadership.computeFlushEndIndex();
-    while (!incoming.isEmpty()
-        && local.log().getLastIndex() < flushEndIndex
-        && leadership.acceptsCommands()
-        && indexWindow.admitsCommands(incoming.getFirstCommandCount())) {
-      Proposal proposal = incoming.removeFirst();
-      if (!ProposalQueue.isExpired(proposal)) {
-        appendOrRoute(proposal, leadership);
-      }
+    flushAwaitingCount = 0;
+    long waitingCount = 0;
+    for (ProposalQueue queue : awaitingLoads) {
+      appendQueued(queue, leadership, flushEndIndex);
+      waitingCount += queue.getCommandCount();
     }
-    indexWindow.resizeForDemand(incoming.getCommandCount());
-    if (local.log().getLastIndex() >= flushEndIndex) {
+    appendQueued(incoming, leadership, flushEndIndex);
+    waitingCount += incoming.getCommandCount();
+    indexWindow.resizeForDemand(waitingCount);
+    if (isFlushFull(flushEndIndex)) {
       context.requestFlushBy(context.getNowNanos());
-    } else if (!incoming.isEmpty()) {
+    } else if (waitingCount > 0) {
       incoming.reorderIfDelayed(window::estimateWork);
+      for (ProposalQueue queue : awaitingLoads) {
+        queue.reorderIfDelayed(window::estimateWork);
+      }
       leadership.requestFlushAfterExecution();
     }
+  }
+
+  private void appendQueued(ProposalQueue queue, Leadership leadership, long flushEndIndex) {
+    while (!queue.isEmpty()
+        && !isFlushFull(flushEndIndex)
+        && leadership.acceptsCommands()
+        && leadership.getIndexWindow().admitsCommands(queue.getFirstCommandCount())) {
+      Proposal proposal = queue.removeFirst();
+      if (ProposalQueue.isExpired(proposal)) {
+        continue;
+      }
+      if (!queue.equals(incoming) && mustAwaitLoads(leadership.measureLoads(proposal.batch()))) {
+        queue.restoreFirst(proposal);
+        return;
+      }
+      appendOrRoute(proposal, leadership, queue);
+    }
+  }
+
+  private boolean isFlushFull(long flushEndIndex) {
+    return local.log().getLastIndex() >= flushEndIndex
+        || flushAwaitingCount >= MAX_FLUSH_AWAITING_COUNT;
+  }
+
+  private static boolean mustAwaitLoads(LoadWindow.@Nullable Demand loads) {
+    return loads != null && loads.getAdmittedCount() == 0;
   }
 
   /** Routes the queued batches on a replica that does not lead. */
   void forwardProposals() {
     requeueProposals();
+    for (ProposalQueue queue : awaitingLoads) {
+      while (!queue.isEmpty()) {
+        incoming.addProposal(queue.removeFirst());
+      }
+    }
     while (!incoming.isEmpty()
         && !local.terms().holdsProposals()
         && sinceForwardByLeader.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
@@ -136,7 +181,8 @@ final class ProposalRouter {
     }
   }
 
-  private void appendOrRoute(Proposal proposal, Leadership leadership) {
+  /** {@code proposal} is the last one removed from {@code source}, or a part of that. */
+  private void appendOrRoute(Proposal proposal, Leadership leadership, ProposalQueue source) {
     CommandBatch batch = proposal.batch();
     GlobalCommands globals = inspectBatch(batch);
     Grant grant = findRoutingGrant(batch.getScope(0), globals);
@@ -153,7 +199,7 @@ final class ProposalRouter {
             intent.number(),
             grant.getIndex());
         if (admitCommands(globals, grant, leadership)) {
-          leadership.appendAdmittedCommands(proposal, intent, incoming);
+          leadership.appendAdmittedCommands(proposal, intent, null, source);
         } else {
           // Later intents may be appended first, so the batch will need a new one.
           deferred.addProposal(
@@ -161,28 +207,46 @@ final class ProposalRouter {
         }
       }
     } else if (!leadership.hasAppended(batch)) {
-      appendOrRouteUnregistered(proposal, globals, grant, leadership);
+      appendOrRouteUnregistered(proposal, globals, grant, leadership, source);
     }
   }
 
   /** {@code grant} is that of the first scope of {@code proposal}. */
   private void appendOrRouteUnregistered(
-      Proposal proposal, GlobalCommands globals, @Nullable Grant grant, Leadership leadership) {
+      Proposal proposal,
+      GlobalCommands globals,
+      @Nullable Grant grant,
+      Leadership leadership,
+      ProposalQueue source) {
     if (needsSplit(proposal.batch(), globals)) {
-      splitProposal(proposal, globals).forEach(part -> appendOrRoute(part, leadership));
+      splitProposal(proposal, globals).forEach(part -> appendOrRoute(part, leadership, source));
     } else if (!admitCommands(globals, grant, leadership)) {
       deferred.addProposal(proposal);
     } else if (grant == null) {
-      leadership.appendAdmittedCommands(proposal, null, incoming);
+      appendOrAwaitLoads(proposal, leadership, source);
     } else if (!grant.isActive() && !globals.hasActiveGrant()) {
       // Its gateway sent it before receiving the grant, and a detour would double its latency.
-      leadership.appendAdmittedCommands(proposal, null, incoming);
+      appendOrAwaitLoads(proposal, leadership, source);
     } else if (holder.isOwnGrant(grant)) {
       registerIntent(grant, proposal);
     } else if (leadership.getGrantor().isRevoking(grant) || !holder.canReachHolder(grant)) {
       deferred.addProposal(proposal);
     } else {
       sendToHolder(grant, proposal);
+    }
+  }
+
+  /** The scopes that need no load pass those that must wait. */
+  private void appendOrAwaitLoads(Proposal proposal, Leadership leadership, ProposalQueue source) {
+    LoadWindow.Demand loads = leadership.measureLoads(proposal.batch());
+    if (loads != null && loads.isBlocked() && proposal.batch().getScopeCount() > 1) {
+      splitProposal(proposal, loads::getScopeNumber)
+          .forEach(part -> appendOrRoute(part, leadership, source));
+    } else if (loads != null && mustAwaitLoads(loads)) {
+      flushAwaitingCount++;
+      awaitingLoads[loads.getBlockedClass()].addProposalEvictingOldest(proposal);
+    } else {
+      leadership.appendAdmittedCommands(proposal, null, loads, source);
     }
   }
 
@@ -257,9 +321,13 @@ final class ProposalRouter {
     return false;
   }
 
-  /** An intent covers a whole batch, so the parts have none. */
   private List<Proposal> splitProposal(Proposal proposal, GlobalCommands globals) {
-    return proposal.batch().split(scope -> findGrantIndex(scope, globals)).stream()
+    return splitProposal(proposal, scope -> findGrantIndex(scope, globals));
+  }
+
+  /** An intent covers a whole batch, so the parts have none. */
+  private static List<Proposal> splitProposal(Proposal proposal, LongUnaryOperator groupOfScope) {
+    return proposal.batch().split(groupOfScope).stream()
         .map(part -> new Proposal(part, null, proposal.hopCount(), proposal.ageMillis()))
         .toList();
   }
