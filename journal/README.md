@@ -290,6 +290,7 @@ Bugs:
 - [CRASH-357: no peer stored the damaged event's version](crash-357-damaged-event-of-another-version.md)
 - [CRASH-480: a spill filled the volume](crash-480-spill-fills-the-volume.md)
 - [CRASH-481: snapshots replaced bytes faster than they copied](crash-481-copying-fell-behind.md)
+- [HANG-190: a write that a group limits loaded all of the group's events](hang-190-group-loads-all-events.md)
 - [HANG-364: a repair was saved only after a new entry](hang-364-repair-was-not-saved.md)
 - [HANG-365: a long load counts as a stalled disk](hang-365-load-counts-as-a-stall.md)
 - [HANG-370: at the working set's budget, `ListBuyerOrders` times out beside any writes](hang-370-query-loses-its-events.md)

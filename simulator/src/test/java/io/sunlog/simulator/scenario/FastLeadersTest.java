@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the present leader's clocks are fast, so eight replicas' clocks are always correct. */
 class FastLeadersTest extends Scenario {
@@ -57,6 +59,22 @@ class FastLeadersTest extends Scenario {
     // part of its predecessor's gain twice.
     int excessMillis = stepMillis > 50 ? 2 * stepMillis : 0;
     cluster.runFor(ofMillis(600 + HANDOFF_COUNT * ((distant ? 125 : 5) + excessMillis)));
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-392", withExceptions = AssertionError.class)
+  void distantHandoffsDoNotDelayAnExpiry() {
+    int ttlSeconds = 15;
+    startCluster();
+    long endNanos = cluster.getNowNanos() + ofSeconds(ttlSeconds).toNanos();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, ttlSeconds)));
+
+    for (int handoff = 0; handoff < 12; handoff++) {
+      moveLeader(handoff % 2 == 0 ? LONDON_1 : TOKYO_1);
+    }
+    cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).plusSeconds(1));
+
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 }
