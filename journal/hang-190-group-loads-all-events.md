@@ -1,6 +1,6 @@
 # HANG-190: a write that a group limits loaded all of the group's events
 
-**Found by** an [independent tester](independent-test-sales.md), a model. It is fixed for groups, and open for transactions.
+**Found by** an [independent tester](independent-test-sales.md), a model. It is partly fixed.
 
 **Symptom.** The first write in a group of 100 events with a million orders, after a restart, made all other writes wait for 333 ms. That grows with the group, up to the working set's budget.
 
@@ -27,4 +27,4 @@ Holding it at the leader until they are loaded would only move the wait to the f
 
 ## Tests
 `PagedInventoryTest.firstOrderOfABuyerDoesNotLoadTheWholeGroup`, and `GroupLoadsTest`, which compares results with a resident group and forbids reads during a command.
-`ColdWritesTest.transactionOnManyEventsOnDiskDoesNotDelayASale` is expected to fail.
+`GroupLoadsTest.firstOrderOfABuyerDoesNotLoadTheEventsOfOtherBuyersHolds` is expected to fail.

@@ -1,6 +1,6 @@
 # HANG-373: writes to events on disk delay every other write
 
-Found in a run on many machines by an independent tester (a model). It is partly fixed.
+Found in a run on many machines by an independent tester (a model).
 
 ## Symptom
 Eight callers each ordered from their own event of 10,000,000 seats, on heaps of 256 MiB, and fell to about 13 orders a second.
@@ -9,7 +9,7 @@ Eight callers each ordered from their own event of 10,000,000 seats, on heaps of
 The events did not fit in memory together, so nearly every write loaded one. That is slow for those callers, and nothing can change it but a smaller unit of loading.
 The harm to others is that every later entry waits for each load, and nothing bounded the loads in the log. The leader's limit on unapplied work counts execution, not loads.
 
-## Fix
+## First fix, at the gateway
 `ColdWriteLimit` bounds the size of the events on disk that one replica's pending writes need, at 48 MiB for each of three size classes, and answers `overloaded` beyond it. An event counts once, so the opening of a sale on a cold event is not limited.
 
 | Option | Why not |
@@ -21,11 +21,24 @@ The harm to others is that every later entry waits for each load, and nothing bo
 The cost is that a bulk job must resend some of its writes. In one run of 60 s on three replicas of 256 MiB, batches of 300 writes to 400 large events had 5,056 answers and 13,639 refusals.
 A sale beside them had a p99 of 0.61 s, and the leader stayed. The same run was not made without the limit.
 
-## What remains
-- Writes that alternate between events that are each admitted, but do not fit together, load at every step. So do writes through several replicas at once, each with its own limit.
-- The eight callers are as slow as before.
+Writes that alternated between events that were each admitted, but did not fit together, still loaded at every step. So did writes through several replicas at once, each with its own limit.
 
-Both need the leader to order or refuse writes by the events that its unapplied entries use.
+## Second fix, at the leader
+`LoadWindow` charges each command for what the leader lacks at its append, until it is applied. Beyond 32 MiB in its size class, the batch is split by scope. The parts that need loads wait in a queue for their class, and all others pass them.
+That answers the first option above: the queue in order of arrival holds only cold writes.
+
+| Question | Decision |
+|---|---|
+| Does an event count once, as at the gateway? | No. That assumes that it stays resident, which was the bug. Its further writes wait until it is, and then pass together, so a flood sorts itself by event |
+| Model the followers' caches? | No. They load what the leader loads if their heaps are equal. A follower with a smaller heap lags alone |
+| Load before the append, as for a query? | No. Every cold write would wait for two loads in series, the leader's and then its gateway's |
+| Prefetch for the waiting writes? | No. They would become resident and pass without a charge, at the speed of the leader's disk |
+| Intents of a grant | They are not held, as their order is fixed, and their events are in use |
+
+In the simulator, with loads of 45 ms, a sale behind 60 alternating writes took 2.8 s without the window, and takes under 2 s with it.
+
+**Costs.** A replica whose state is not all in memory tests each batch's scopes once more. Writes to events on disk are limited to 32 MiB of loads in each class for each commit, or 1,024 small events.
+The callers whose events do not fit together are as slow as before. What one write needs at once is [HANG-190](hang-190-group-loads-all-events.md).
 
 ## Tests
-`ColdWritesTest`. Its second test is expected to fail.
+`ColdWritesTest`.

@@ -43,8 +43,10 @@ No other assertion was removed or weakened.
 
 - **[LOSS-262](loss-262-former-leader-discards-its-copy.md)'s replaced state can have two owners.** `Applier.saveUnconfirmedRecords` waits for query tasks, but not for the cold queries that `StateLoads` still holds. Their `reserveForQuery` would evict from the old state on the execution thread, while the snapshot thread applies entries to it. That needs a former leader with undecided entries, an urgent install, and a query that waits for a load or a repair.
 - **Early eviction widens an old race.** A query on a client loop tests for residency before it takes its lock. If the event is evicted in between, it loads while it holds the lock, and a damaged event then makes the read a refusal instead of a wait for the repair.
+  Fixed: it tests under the lock, and a query that fails while its event is on disk waits for a load. An eviction takes no such lock, so a query can still load an intact event itself, in a window of under a microsecond. `PagedApplierTest` has the case.
 - **The row of [WRONG-450](wrong-450-new-client-trusts-first-endpoint.md) is slightly too narrow.** After 1 s a client also uses the other cluster if some of its own endpoints have answered, but fewer than the other's.
 - **A replay queues up to 32,768 indexes if the state was small before them.** An attempt to exhaust a heap that way, with 16,000 new events, did not reach the path: the lagging replica installed a snapshot instead.
+  Fixed: each new event keeps about 1 KiB outside the spill, so that was up to 32 MiB. The queue now has one index for each 32 KiB of heap, which changes nothing from 1 GiB on. `PagedApplierTest` counts them.
 
 ## Not checked
 

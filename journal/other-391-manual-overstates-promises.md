@@ -2,11 +2,14 @@
 
 A reviewer (a model) found these by comparing the manual's pages. The OpenAPI document is fixed (`OpenApiDocumentTest`), and most of the passages are corrected.
 
-## What remains
+## A transaction of only refunds
 
-Here the stronger text stays although the system does not keep it:
+Operations outside the memory budget's list are said to keep working. But a transaction was checked against the working set's budget before any write ran, whatever its writes were. Once holds and other indexes filled that budget, two refunds on tiny events were `memory_budget_exceeded`.
 
-- Operations outside the memory budget's list are said to keep working. But a transaction is checked against the working set's budget before any write runs, whatever its writes are, so one of only refunds can be `memory_budget_exceeded`.
+From inventory version 4 on, a transaction without a write that the budget limits counts only its events, and those may exceed the budget by 12 MiB. That needs no more heap than one write to the largest event beside the same indexes.
+
+**It is still rejected if its events together exceed that.** The undo log needs them all in memory, and 100 events can have 100 times the budget.
+Running it event by event, once on trial and once in earnest, was rejected by reading: the 200 loads would be inside one command, where a damaged event stops the replica instead of awaiting its repair.
 
 ## Where the system cannot keep the stronger text
 
@@ -20,4 +23,4 @@ These three passages now say what the manual's other pages already did. No behav
 
 ## Test
 
-`BudgetOvershootTest.transactionOfRefundsCommitsAtTheBudget` is expected to fail.
+`BudgetOvershootTest.transactionOfRefundsCommitsAtTheBudget` and `transactionOfRefundsKeepsItsResultUnderVersion3`. `transactionOfRefundsCommitsAlthoughItsEventsDoNotFitInMemory` is expected to fail.

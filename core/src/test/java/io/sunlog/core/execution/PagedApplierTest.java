@@ -168,6 +168,7 @@ final class PagedApplierTest {
                   case "reserveForQuery" -> Optional.<Runnable>of(() -> {});
                   case "getResidentBytes" -> 0L;
                   case "setResidentLimit", "evictUnits" -> null;
+                  case "toString" -> "pager";
                   case "hashCode" -> 0;
                   case "equals" -> true;
                   default -> throw new UnsupportedOperationException(method.getName());

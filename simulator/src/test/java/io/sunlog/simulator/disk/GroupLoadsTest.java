@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HANG-190: a group's limit loads only the events in which its buyer may have seats. */
 class GroupLoadsTest {
@@ -102,6 +103,20 @@ class GroupLoadsTest {
     }
 
     assertThat(execution.pager.isFullyResident()).isTrue();
+  }
+
+  /** Nothing but an event itself tells whose holds it has. */
+  @Test
+  @ExpectedToFail(value = "HANG-190", withExceptions = AssertionError.class)
+  void firstOrderOfABuyerDoesNotLoadTheEventsOfOtherBuyersHolds() throws IOException {
+    for (int number = 0; number < EVENT_COUNT; number++) {
+      applyCommand(new Command.CreateHold(formatEvent(number), "bob", ONE_SEAT, 600));
+    }
+    applyCommand(new Command.UpdateGroup("tour", 3));
+
+    byte[] order = CommandCodec.encodeCommand(createOrder(0, "ada"));
+
+    assertThat(execution.pager.findCommandLoads(order)).hasSizeLessThan(EVENT_COUNT / 10);
   }
 
   private static void addLaterWrite(

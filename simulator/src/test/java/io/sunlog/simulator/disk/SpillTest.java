@@ -112,7 +112,7 @@ class SpillTest {
 
   /**
    * CRASH-480: no snapshot can be captured within an entry, so it can spill the whole state. The
-   * first two rounds leave the data files as large as they get.
+   * first three rounds leave the data files as large as they get.
    */
   @Test
   void entryThatChangesEveryOrderFitsTheVolumeOfTheBudget() throws IOException {
@@ -133,7 +133,7 @@ class SpillTest {
     execution.disk.setCapacity(volumeBytes * 85 / 100);
 
     // A page has 16 orders, and an event 10 pages.
-    int[] changedPageCounts = {4, 2, 10, 10};
+    int[] changedPageCounts = {4, 2, 1, 10, 10};
     for (int round = 0; round < changedPageCounts.length; round++) {
       List<Command> commands = new ArrayList<>();
       for (int page = 0; page < checkIns.size() / 16; page++) {

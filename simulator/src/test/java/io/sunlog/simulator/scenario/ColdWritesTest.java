@@ -9,13 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sunlog.api.v1.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
-import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes to events that do not fit in memory together delay a sale by less than 2 s. */
 class ColdWritesTest extends Scenario {
@@ -78,22 +76,6 @@ class ColdWritesTest extends Scenario {
     Call sale = submitWrite(TOKYO_1, InventoryRequests.createOrder(EVENT_ID, "bob", SEAT));
 
     assertThat(awaitOk(sale).getLatency()).isLessThan(ofSeconds(2));
-  }
-
-  @Test
-  @ExpectedToFail(value = "HANG-190", withExceptions = AssertionError.class)
-  void transactionOnManyEventsOnDiskDoesNotDelayASale() {
-    startCluster();
-    List<Request> orders = new ArrayList<>();
-    for (int number = 0; number < WRITE_COUNT; number++) {
-      awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent("e" + number, 10)));
-      orders.add(InventoryRequests.createOrder("e" + number, "ann", 0));
-    }
-    applyToReplicas(SimulatedReplica::evictState, getAllReplicas());
-    getReplica(TOKYO_1).slowDisk(ofMillis(45), ofMillis(45));
-
-    submitAheadOfASale(
-        List.of(session.assignSequence(InventoryRequests.createTransaction(orders))));
   }
 
   private void startWithLargeEvents(int eventCount) {

@@ -65,12 +65,11 @@ class FastLeadersTest extends Scenario {
   @Test
   @ExpectedToFail(value = "OTHER-392", withExceptions = AssertionError.class)
   void distantHandoffsDoNotDelayAnExpiry() {
-    int ttlSeconds = 15;
     startCluster();
-    long endNanos = cluster.getNowNanos() + ofSeconds(ttlSeconds).toNanos();
-    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, ttlSeconds)));
+    long endNanos = cluster.getNowNanos() + ofSeconds(TTL_SECONDS).toNanos();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, TTL_SECONDS)));
 
-    for (int handoff = 0; handoff < 12; handoff++) {
+    for (int handoff = 0; handoff < HANDOFF_COUNT; handoff++) {
       moveLeader(handoff % 2 == 0 ? LONDON_1 : TOKYO_1);
     }
     cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).plusSeconds(1));
