@@ -295,7 +295,7 @@ final class Leadership {
     if (applier.getTimetable().nextDueMillis() <= endMillis
         && sinceLookahead.restartIfElapsed(LOOKAHEAD_INTERVAL_NANOS)) {
       applier.requestDueCommands(
-          log.getConfirmedLogTimeMillis(),
+          /* logTimeMillis= */ 0,
           endMillis,
           Set.of(),
           commands -> indexWindow.expectDemand(commands.size()));
