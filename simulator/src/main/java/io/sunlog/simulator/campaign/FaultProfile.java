@@ -10,7 +10,7 @@ public enum FaultProfile {
 
   /**
    * The standard faults, mostly on nine replicas. In the resumption phase, the replicas outside the
-   * quorum have any fault, and some inside it have just restarted or have a slow disk.
+   * quorum have several faults, and any inside it have just restarted or have a slow disk.
    */
   OUTAGES,
 

@@ -1,11 +1,9 @@
 package io.sunlog.simulator.campaign;
 
-import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
-import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.FeedCheck;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedCluster;
@@ -59,26 +57,30 @@ final class LivenessCheck {
     while (quorum.size() > quorumSize) {
       quorum.remove(choices.drawIndex(quorum.size()));
     }
-    boolean delaysOthers = choices.drawBoolean(0.25) && profile != FaultProfile.OUTAGES;
+    boolean delaysOthers = choices.drawBoolean(0.25);
+    List<SimulatedReplica> others =
+        cluster.getReplicas().stream().filter(replica -> !quorum.contains(replica)).toList();
     repairNetwork();
     for (SimulatedReplica replica : cluster.getReplicas()) {
-      if (delaysOthers || quorum.contains(replica)) {
+      if (delaysOthers
+          || quorum.contains(replica)
+          || (profile == FaultProfile.OUTAGES && choices.drawBoolean(0.6))) {
         repairReplica(replica);
-      } else if (profile == FaultProfile.OUTAGES && choices.drawBoolean(0.75)) {
-        degradeReplica(replica);
       } else {
         impairReplica(replica);
       }
     }
-    if (profile == FaultProfile.OUTAGES) {
-      disturbQuorum(quorum);
-    }
     if (delaysOthers) {
-      increaseDelays(
-          cluster.getReplicas().stream().filter(replica -> !quorum.contains(replica)).toList());
+      increaseDelays(others);
+    }
+    OutageFaults outageFaults = new OutageFaults(cluster, choices);
+    if (profile == FaultProfile.OUTAGES) {
+      others.forEach(outageFaults::degradeReplica);
+      outageFaults.disturbQuorum(quorum);
     }
     startLoad.run();
     requireWrites(quorum, RESUMPTION_TIMEOUT);
+    outageFaults.stopFaults();
     cluster.getCoverage().countState(RareState.WRITES_RESUMED);
     if (delaysOthers) {
       // Links keep their order, so they are repaired only once their last delayed message has
@@ -153,33 +155,6 @@ final class LivenessCheck {
       if (choices.drawBoolean(outboundProbability)) {
         network.cutOneWay(replica.getIndex(), peer);
       }
-    }
-  }
-
-  /** Lets the heartbeats of {@code replica} pass, but limits its other messages or its disk. */
-  private void degradeReplica(SimulatedReplica replica) {
-    repairReplica(replica);
-    int index = replica.getIndex();
-    switch (choices.drawIndex(6)) {
-      case 0 -> network.dropMessages(envelope -> envelope.sender() == index && isLogLane(envelope));
-      case 1 ->
-          network.dropMessages(envelope -> envelope.recipient() == index && isLogLane(envelope));
-      case 2 -> network.dropLargeMessages(index, choices.drawInteger(1000, 1500));
-      case 3 -> network.limitUplink(index, choices.drawLogUniform(100_000, 1_000_000));
-      case 4 -> replica.slowDisk(choices.drawDuration(100, 5000));
-      default -> replica.hangDisk();
-    }
-  }
-
-  private static boolean isLogLane(Envelope envelope) {
-    return envelope.message().getLane() != Lane.CONTROL;
-  }
-
-  private void disturbQuorum(List<SimulatedReplica> quorum) {
-    switch (choices.drawIndex(4)) {
-      case 0, 1 -> choices.drawElement(quorum).restartProcess();
-      case 2 -> choices.drawElement(quorum).slowDisk(choices.drawDuration(50, 300));
-      default -> {}
     }
   }
 
