@@ -109,7 +109,7 @@ Bugs:
 - [HANG-9: a candidate with a slow disk abandoned its own elections](hang-9-candidate-with-slow-disk.md)
 - [HANG-22: slow leaders that stayed (partly fixed)](hang-22-slow-leader-stays.md)
 - [HANG-24: short stalls of a restarted replica stop writes for 19 s](hang-24-stalls-prolong-verification.md)
-- [HANG-25: slow return of 7 replicas after a stop of all (partly fixed)](hang-25-restart-of-seven.md)
+- [HANG-25: slow return of 7 replicas after a stop of all](hang-25-restart-of-seven.md)
 - [HANG-26: elections and failed requests under overload (partly fixed)](hang-26-overload-causes-elections.md)
 - [HANG-27: five delays that the journal had noted (three fixed)](hang-27-five-small-delays.md)
 - [HANG-32: a leader with a slow downlink stayed](hang-32-leader-with-slow-downlink.md)
@@ -128,6 +128,9 @@ Bugs:
 - [HANG-376: a restarted voter waits for a slow holder (open)](hang-376-restarted-voter-waits.md)
 - [HANG-377: six slow disks stop the commits of a healthy quorum (partly fixed)](hang-377-slow-witnesses.md)
 - [HANG-445: two replicas that cannot replicate took turns as leader, without end](hang-445-leaders-that-cannot-replicate-take-turns.md)
+- [HANG-446: a leader that could not replicate got a second turn](hang-446-resigned-leader-gets-a-second-turn.md)
+- [HANG-261: a needless tail shared a follower's link with the leader's appends](hang-261-tail-shares-the-link-with-appends.md)
+- [HANG-600: a leader did not count a voter that only it was far from](hang-600-excluded-voter-is-not-counted.md)
 
 ## Reads, grants and clocks
 

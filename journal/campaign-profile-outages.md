@@ -19,3 +19,14 @@ It is a profile, and not the standard, because about one seed in 300 still fails
 | The same | Standard, 449100000 | 1,200 | 449100316: [OTHER-448](other-448-unknown-log-time-adopted.md) |
 
 Not done: the scenarios still default to leases on, although the new classes turn them off.
+
+## The second repair
+
+Each replica outside the quorum now has one to three of ten faults, on top of the standard phase's cuts, growing delays and leftover disk faults. New are a slow downlink, recurring stalls, a crash loop and flapping links.
+In 60% of the seeds one, some or all replicas of the quorum restart just before the phase, 30% of them after a power loss. Three in seven seeds start with leases off, as before.
+
+On the code before this round's election fixes, 2 of 300 seeds from 600000000 failed: 600000137 is [HANG-600](hang-600-excluded-voter-is-not-counted.md), and 600000232 is HANG-376 with a holder whose links flap.
+
+Seed 446100592 passed at 575ea1f3, whose schedules differ, so it stays untraced. The failed seed from 93000000 was never named, and needed a modified campaign. Seed 306001073 [had been traced](campaign-of-0-1-0.md): it is HANG-376.
+
+`-Dscenario.leases=off` runs the scenarios that choose no policy with leases off.

@@ -1,4 +1,4 @@
-# HANG-25: slow return of 7 replicas after a stop of all (partly fixed)
+# HANG-25: slow return of 7 replicas after a stop of all
 
 ## Found by
 An independent check on separate machines, and in part an independent tester of histories (models).
@@ -26,3 +26,27 @@ The withholding of the vote no longer does, and writes resume after 8.9 s in tha
 The wait for absent holders counts at most 200 ms for each heartbeat, so longer stalls of all 7 prolong it. That bound stays, as campaign seeds ended the wait early without it.
 `longerStallsOfSevenRestartedReplicasDoNotProlongTheWaitForAbsentHolders`, with stalls of about 400 ms, is expected to fail.
 The fix of HANG-60 does not change its 19 s, of which that wait alone takes about 9 s.
+
+## Stalls of 400 ms (fixed)
+
+The test has leases on, and every step of an election costs it one stall. No single change was enough. Simulated seconds until all seven had a write, for seeds 1 to 3:
+
+| Change | Seconds |
+|---|---|
+| None | 14.0 for seed 1 |
+| All of the following | 9.3, 9.3, 9.8 |
+| Without the heartbeats that stand for a pre-vote | 10.4, 10.4, 10.7 |
+| Without a heartbeat at the promotion | 10.2, 10.2, 9.6 |
+| With an allowance of 2 s for jumps | 9.7, 9.7, 10.2 |
+| With none, which `twoStepsOfAllClocksDoNotEndTheWaitForAbsentHolders` refuses | 8.3 for seed 1 |
+
+- **The clock.** `VerificationClock` counts heartbeat intervals of up to 1 s whole, less 1.5 s in all, if both local clocks and the heartbeats of the `e - 1` other voters show them. It also advances at each heartbeat, and not only at replies.
+- **The pre-vote.** The best candidate's first election after its start takes the voters' heartbeats as their pre-votes, if they report no leader and its term. The models have no pre-vote, so no modeled rule has changed.
+- **The promotion** is announced at once.
+
+Starting the vote during the wait was rejected by reading: a replica that is still verifying cannot vote in a term that a peer's reply has shown, so the early term would be lost.
+
+**Cost.** Stalls of all seven equal jumps of all their monotonic clocks, so any fix trusts those clocks more. One or two such jumps of up to 0.85 s count as before. Three or more, each under 1 s and on all seven machines during the 4 s, now shorten that wait by more than the 100 ms each that they did before.
+To end a promise early they must add up to 3.5 s within one second. Ten jumps on two machines could do that before, and still can. It takes at least three peers, so a cluster of up to five with only `e` running keeps the old rule.
+
+**What remains.** A heartbeat interval of over 1 s counts as a loss of contact, and each step still costs a stall. So stalls of all seven from about 0.5 s on still exceed the 10 s after a restart of all. That is now part of HANG-26's row.

@@ -18,3 +18,17 @@
 A [review](review-of-the-last-losses-and-replaced-tests.md) found that it is not only HANG-21, and added `writesResumeAlthoughTheVoterNeedsAShortCatchUpBeforeTheFragments`, which is expected to fail.
 
 **Test.** The scenario above, which fails without the fix.
+
+## The catch-up (fixed)
+
+The voter's catch-up and its fragments ran in series. But the other six need not wait for it: if they have the holder's entry, the voter can vote for them with any log. They already asked for the tail, and now fetch fragments too.
+
+| Attempt | Simulated seconds |
+|---|---|
+| None | 12.1 |
+| The voter starts its catch-up without the delay of 1.5 s, and that does not restart the fragments' delay | 12.1. It gained 0.6 s, as a new term discarded a chunk in flight, and the holder still won again. It also made HANG-261 worse |
+| **Chosen:** every voter that fetches a tail may fetch fragments | 5.6, in six seeds, however far behind the voter is |
+
+The fix removes a condition. Its cost is up to seven fragments in flight from one holder, instead of one; each has its own connection. The models already let any replica copy a better log.
+
+**Test.** `writesResumeAlthoughTheVoterNeedsAShortCatchUpBeforeTheFragments`.

@@ -9,6 +9,7 @@ import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.clock.ClockSample;
 import io.sunlog.core.model.log.IdleLogTime;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.CommitGuard;
@@ -56,16 +57,25 @@ record HeartbeatExchange(
   }
 
   /**
-   * Announces an epoch, a takeover, a suspicion or a fast ballot without waiting for the interval.
+   * Announces an epoch, a promotion, a takeover, a suspicion or a fast ballot without waiting for
+   * the interval.
    */
   void announceElectionChange() {
     Message.Heartbeat lastHeartbeat = reporter.latest().getHeartbeat();
     if (lastHeartbeat != null
         && (fastElection.hasChangedSince(lastHeartbeat)
             || (leaderRole.isLeading() && lastHeartbeat.leaderLogTimeMillis() == 0)
+            || isPromotionAwaited(lastHeartbeat)
             || !lastHeartbeat.epoch().equals(local.metadata().getEpoch()))) {
       sendHeartbeat();
     }
+  }
+
+  /** Returns whether {@code last} omits a promotion, and this start has had no leader. */
+  private boolean isPromotionAwaited(Message.Heartbeat last) {
+    return recovery.isVoter()
+        && last.voterState() != VoterState.VOTER
+        && terms.getLeaderMessageCount() == 0;
   }
 
   void handleHeartbeat(int sender, long senderBootId, Message.Heartbeat heartbeat) {

@@ -129,8 +129,11 @@ final class DiskVerification {
     metadata.recordCatchUp();
   }
 
-  void recordContact(int peer) {
+  void recordHeartbeat(int peer) {
     clock.recordLastHeartbeat(local.peers(), peer);
+  }
+
+  void recordContact(int peer) {
     replyNanos[peer] = clock.getElapsedNanos();
     replyWaits[peer].restart(Timeouts.CONTACT_TIMEOUT_NANOS);
   }

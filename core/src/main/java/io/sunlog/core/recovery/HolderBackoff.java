@@ -15,8 +15,9 @@ import io.sunlog.core.state.peer.PeerView;
  * voter fetches its long tail. On a slow uplink, each new leadership would interrupt that one
  * transfer with a copy for every follower, and then fail in the same way.
  *
- * <p>Any leader that has resigned lets the others campaign first until a successor commits, if they
- * are a quorum. Its uncommitted entries would otherwise make it the best candidate.
+ * <p>Any leader that has resigned lets the others campaign first in the next elections, if they are
+ * a quorum. Its uncommitted entries, or those of a neighbor behind the same link, would otherwise
+ * make it the best candidate. A successor's commit shows no repair of that link.
  */
 final class HolderBackoff {
   private static final long MIN_TAIL_BYTES = 256 << 10;
@@ -24,10 +25,13 @@ final class HolderBackoff {
   /** Covers the delay before a fetch and the appends queued before it, or the voter's election. */
   private static final long PROGRESS_TIMEOUT_NANOS = 6000 * Timeouts.MILLISECOND;
 
+  /** Outlasts the leadership of one more replica that cannot replicate, and the next election. */
+  private static final long RESIGNATION_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final ReplicaContext.Stopwatch sinceProgress;
-  private long resignationTerm = -1;
+  private final ReplicaContext.Stopwatch sinceResignation;
   private boolean ledWithoutCommit;
   private int blockedVoter = Membership.NO_REPLICA;
   private LogPosition voterPosition = LogPosition.ORIGIN;
@@ -36,16 +40,18 @@ final class HolderBackoff {
     this.context = context;
     this.local = local;
     sinceProgress = context.createStopwatch();
+    sinceResignation = context.createStopwatch();
   }
 
   void recordResignation() {
-    resignationTerm = local.terms().getTerm();
+    sinceResignation.restart();
   }
 
   boolean isActive() {
     PeerView peers = local.peers();
     return isAwaitingVoter()
-        || (resignationTerm >= local.metadata().getWitnessedCommit().term()
+        || (!sinceResignation.hasElapsed(RESIGNATION_BACKOFF_NANOS)
+            && local.terms().isElectionDue()
             && !local.terms().isLeaderSilentFor(PROGRESS_TIMEOUT_NANOS)
             && peers.hasConnectedPeer(peers::reachesQuorumWithoutThisReplica));
   }

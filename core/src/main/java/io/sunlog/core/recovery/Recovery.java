@@ -143,6 +143,7 @@ public final class Recovery implements LogListener {
   }
 
   public void recordHeartbeat(int peer) {
+    verification.recordHeartbeat(peer);
     withholdingTimeout.recordHeartbeat(peer);
   }
 

@@ -122,7 +122,8 @@ public final class LogTailExchange {
     }
     if (!local.terms().isLeaderSilentFor(Timeouts.MAX_LEASE_NANOS)
         || !recovery.isVoter()
-        || !peers.hasHealthyElectionQuorum()) {
+        || !peers.hasHealthyElectionQuorum()
+        || (recovery.needsLongerLog() && isElectableLogWidespread())) {
       return false;
     }
     // All voters can lack a reported commit. They leave its holder's link to the restarted one.
@@ -137,13 +138,24 @@ public final class LogTailExchange {
             > 0;
   }
 
+  /**
+   * Returns whether every election quorum has a candidate that this replica may vote for. A tail
+   * would then only share this replica's link with the same entries from the winner.
+   */
+  private boolean isElectableLogWidespread() {
+    return peers.countConnectedPeers(
+            heartbeat -> heartbeat.electable() && recovery.mayVoteForLog(heartbeat.lastPosition()))
+        > context.getMembership().getToleratedFailures();
+  }
+
   /** A holder that cannot replicate is elected again and again, and commits nothing. */
   private boolean isAwaitedHolder(int peer) {
-    if (!isAhead(peer) || !(recovery.needsLongerLog() || recovery.isRepairingRollback())) {
+    if (!isAhead(peer)) {
       return false;
     }
     return isFetchNeeded()
         || (peer == local.terms().getLeader()
+            && recovery.needsLongerLog()
             && recovery.isVoter()
             && peers.isConnected(
                 peer, heartbeat -> heartbeat.commitPosition().term() < heartbeat.term()));

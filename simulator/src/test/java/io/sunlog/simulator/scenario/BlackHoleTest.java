@@ -98,9 +98,27 @@ class BlackHoleTest extends CrashedHoldersScenario {
     healAndCheckHistory();
   }
 
+  /** The holder excludes london-1 as too distant, but the other six reach it at once. */
+  @Test
+  void holderThatIsFarFromOneOfTheSevenLetsTheOthersCampaign() {
+    startCluster();
+    killLeaderAfterAppendTo(TOKYO_2, 100);
+    dropMessages(Loss.DATA_AND_BULK_LANES, TOKYO_2);
+    for (int step = 1; step <= 25; step++) {
+      network.delayOneWay(TOKYO_2, LONDON_1, ofMillis(100L * step));
+      cluster.runFor(ofMillis(100));
+    }
+    cluster.runFor(ofSeconds(4));
+
+    getReplica(SEOUL).startProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    // One win precedes the voter's start, and one ends a backoff that no election has used.
+    assertThat(getReporters(ELECTION_WON)).filteredOn(winner -> winner == TOKYO_2).hasSize(2);
+  }
+
   /** seoul-1 fetches the successor's entries, so that one commits before it fails too. */
   @Test
-  @ExpectedToFail(value = "HANG-446", withExceptions = AssertionError.class)
   void writesResumeBesideTwoLeadersThatCannotReplicateAndARestartedVoter() {
     confineEntriesToTokyo();
 
@@ -184,12 +202,8 @@ class BlackHoleTest extends CrashedHoldersScenario {
     healAndCheckHistory();
   }
 
-  /**
-   * Without the 28 last entries, writes resume after over 7 s. Their catch-up then lasts until the
-   * holder can win again.
-   */
+  /** The catch-up lasts until the holder can win again, so the other voters fetch its entry. */
   @Test
-  @ExpectedToFail(value = "HANG-530", withExceptions = AssertionError.class)
   void writesResumeAlthoughTheVoterNeedsAShortCatchUpBeforeTheFragments() {
     builder.setLimits(
         new Limits.Builder()

@@ -200,6 +200,23 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  /** The stalls of an election quorum count whole, and look the same. */
+  @Test
+  void twoStepsOfAllClocksDoNotEndTheWaitForAbsentHolders() {
+    restartSeoulWithoutSale(SimulatedReplica::rollBackDisk);
+
+    for (int step = 0; step < 2; step++) {
+      cluster.runFor(ofSeconds(1));
+      applyToReplicas(
+          replica -> replica.stepClocks(ofMillis(800), ofMillis(800)),
+          getReplicasExcept(TOKYO_1, TOKYO_2));
+    }
+    cluster.runFor(ofMillis(1500));
+
+    assertThat(getEvents(DISK_VOUCHED_FOR)).isEmpty();
+    assertSaleSurvives();
+  }
+
   private void rollBackSeoulWithoutReboot(HolderFault fault) {
     startCluster();
     sellSeatAndKillHolders();

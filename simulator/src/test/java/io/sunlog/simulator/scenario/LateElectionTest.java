@@ -26,7 +26,6 @@ class LateElectionTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-261", withExceptions = AssertionError.class)
   void writesResumeAlthoughASlowingReplicaWinsTheElection() {
     electWhileAFollowerLags(step -> delayLinks(200 * step, TOKYO_2, getReplicasExcept(TOKYO_2)));
 

@@ -67,6 +67,12 @@ abstract class Scenario {
   /** Decides jitter, disk latencies and what a power loss keeps. */
   static final long SEED = Long.getLong("scenario.seed", 1);
 
+  /** Scripts that do not choose a policy have leases on, unless {@code scenario.leases} is off. */
+  private static final TuningPolicy POLICY =
+      "off".equals(System.getProperty("scenario.leases"))
+          ? TuningPolicy.AUTOMATIC
+          : TuningPolicy.AUTOMATIC_WITH_LEASES;
+
   /** The duration of promises after {@link #useShortLinks}. */
   static final Duration SHORTEST_LEASE = ofMillis(500);
 
@@ -81,7 +87,7 @@ abstract class Scenario {
 
   final ScriptedController controller = new ScriptedController();
   final ClusterBuilder builder =
-      new ClusterBuilder().setSeed(SEED).setControllerFactory(_ -> controller);
+      new ClusterBuilder().setSeed(SEED).setPolicy(POLICY).setControllerFactory(_ -> controller);
 
   /** The calls of {@link #startLoad}, oldest first. */
   final List<Call> loadCalls = new ArrayList<>();

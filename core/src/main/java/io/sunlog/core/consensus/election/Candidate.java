@@ -133,7 +133,7 @@ public final class Candidate {
    * Returns whether an election is due, and enough others are better able to win it and to lead.
    */
   private boolean isYielding() {
-    return (!terms.hasRecentLeaderMessage() || terms.getSuspect() != Membership.NO_REPLICA)
+    return terms.isElectionDue()
         && local.slowReplicas().shouldYieldElection(local.disk().getSyncMicros());
   }
 
@@ -189,6 +189,7 @@ public final class Candidate {
         || preVote.sinceStart.hasElapsed(
             PRE_VOTE_VALIDITY_NANOS + detector.computeReplyDelayNanos())) {
       preVote = new Ballot(request, context.startStopwatch());
+      preVote.grants = findImplicitGrants(request);
       recordGrant(preVote, context.getSelf());
       requestMissingGrants(preVote);
     } else {
@@ -296,6 +297,27 @@ public final class Candidate {
         local.log().getLastPosition(),
         unanimous || recovery.getEpochGuard().isIdentificationDue() ? getBootIds() : List.of(),
         unanimous && recoveryConfirmed);
+  }
+
+  /**
+   * Returns the set of voters whose heartbeats stand for a pre-vote. After a restart of all, the
+   * best candidate has waited for seconds, in which they have reported no leader and no election.
+   */
+  private int findImplicitGrants(Message.VoteRequest request) {
+    if (terms.getLeaderMessageCount() > 0
+        || voter.hasVoted()
+        || !request.bootIds().isEmpty()
+        || countBetterCandidates(true) > 0) {
+      return ReplicaSets.EMPTY;
+    }
+    return peers.findPeers(
+        peer ->
+            peers.isHealthy(peer)
+                && peers.isConnected(
+                    peer,
+                    heartbeat ->
+                        heartbeat.leader() == Membership.NO_REPLICA
+                            && heartbeat.term() == terms.getTerm()));
   }
 
   /** A disk without an epoch takes no term from heartbeats, but its election must exceed all. */

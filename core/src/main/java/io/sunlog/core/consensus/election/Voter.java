@@ -114,6 +114,11 @@ public final class Voter {
     return unsyncedVoteTerm >= 0 || !sinceDurableVote.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
+  /** Returns whether this start has cast an ordinary vote. */
+  boolean hasVoted() {
+    return votedFor != Membership.NO_REPLICA;
+  }
+
   /** Answers a request when the withholding ends, which may be later than at its candidate. */
   public void flush() {
     DeferredRequest due = deferred;

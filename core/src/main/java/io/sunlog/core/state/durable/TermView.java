@@ -39,6 +39,11 @@ public sealed interface TermView permits TermState {
 
   boolean hasRecentLeaderMessage();
 
+  /** Returns whether this replica has no contact with a leader, or suspects it. */
+  default boolean isElectionDue() {
+    return !hasRecentLeaderMessage() || getSuspect() != Membership.NO_REPLICA;
+  }
+
   /** Returns whether there was neither a leader's message nor a start for {@code timeoutNanos}. */
   boolean isLeaderSilentFor(long timeoutNanos);
 

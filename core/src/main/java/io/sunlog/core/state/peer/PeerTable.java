@@ -315,7 +315,21 @@ public final class PeerTable implements PeerView {
     return countPeers(
         peer ->
             heartbeat.roundTripMicros()[peer] != Observation.UNREACHABLE
-                && (isHealthy(peer) || !hasRecentReply(peer)));
+                && (isHealthy(peer)
+                    || !hasRecentReply(peer)
+                    || isExcludedForOwnLink(peer, heartbeat)));
+  }
+
+  /**
+   * Returns whether only this replica, and not the sender of {@code report}, is far from a voter.
+   */
+  private boolean isExcludedForOwnLink(int peer, Message.Heartbeat report) {
+    Message.Heartbeat heartbeat = peers[peer].heartbeat;
+    return heartbeat != null
+        && heartbeat.voterState() == VoterState.VOTER
+        && !heartbeat.diskStalled()
+        && 1000L * peers[peer].roundTripMicros >= Timeouts.CONTACT_TIMEOUT_NANOS
+        && 1000L * report.roundTripMicros()[peer] < Timeouts.CONTACT_TIMEOUT_NANOS;
   }
 
   @Override
