@@ -55,6 +55,7 @@ public final class Gateway {
   private final LargeResults largeResults;
   private final OverloadDetector overload;
   private final BlockedGrants blockedGrants;
+  private final BacklogWindow backlog;
   private final ReplicaContext.Stopwatch sinceScan;
   private final ReplicaContext.Stopwatch sinceDispatcherCheck;
   private final Mailbox<PendingBatch.Delivery> deliveries;
@@ -93,6 +94,7 @@ public final class Gateway {
     largeResults = new LargeResults(context, downloader, buffers);
     overload = new OverloadDetector(context, local, intake);
     blockedGrants = new BlockedGrants(context, local, applier);
+    backlog = new BacklogWindow(context);
     sinceScan = context.startStopwatch();
     sinceDispatcherCheck = context.startStopwatch();
     resendTimers = new ResendTimer[2 * context.getReplicaCount()];
@@ -193,6 +195,10 @@ public final class Gateway {
       collectResults();
       overload.sampleLoad(findOldestAgeNanos(), router.isLeaderReachable());
     }
+    backlog.releaseBatches(
+        batchesById.sequencedValues(),
+        route.term(),
+        batch -> startAttempt(batch, chooseExecutor(batch)));
     overload.publishLimit(router.isLeaderReachable());
   }
 
@@ -201,6 +207,7 @@ public final class Gateway {
     Router.Route newRoute = router.getRoute();
     if (!newRoute.equals(route)) {
       route = newRoute;
+      backlog.recordRouteChange(findOldestAgeNanos());
       for (PendingBatch batch : batchesById.values()) {
         int executor = chooseExecutor(batch);
         if (isAttemptObsolete(batch, executor)) {
@@ -404,6 +411,12 @@ public final class Gateway {
   }
 
   private void sendBatch(PendingBatch batch, int executor) {
+    if (!backlog.holdsBatch(batch, route.term())) {
+      startAttempt(batch, executor);
+    }
+  }
+
+  private void startAttempt(PendingBatch batch, int executor) {
     if (batch instanceof PendingQueryBatch
         || batch.attemptCount == 0
         || batch.attemptTerm != route.term()) {
@@ -453,6 +466,9 @@ public final class Gateway {
               results.getCount(),
               batch.getSizeBytes() * results.getCount() / batch.getRequestCount()),
           latencyNanos);
+    }
+    if (batch instanceof PendingCommandBatch) {
+      backlog.recordAnswer(batch.getSizeBytes() * results.getCount() / batch.getRequestCount());
     }
     if (batch.attemptCount > 0) {
       getResendTimer(batch).recordAnswer(batch, context.getNowNanos());

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link has a backlog whose cause is a follower or the load, and not the leader. */
 class BacklogAttributionTest extends LivenessScenario {
@@ -107,7 +106,6 @@ class BacklogAttributionTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-260", withExceptions = AssertionError.class)
   void retriesOnLinksOfFourMegabitsDoNotSustainElections() {
     assertWritesResumeDuringRetries(4);
   }

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An election ends late, and the work that follows it must fit in the rest of the 10 s. */
 class LateElectionTest extends LivenessScenario {
@@ -51,7 +50,6 @@ class LateElectionTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-263", withExceptions = AssertionError.class)
   void restartedGatewayAnswersANewWriteSoonAfterALateElection() {
     assertThat(measureFirstWriteAfterElection(true)).isLessThan(MAX_WRITE_GAP);
   }

@@ -27,6 +27,7 @@ final class UplinkComparison {
   private final LocalState local;
   private final LinkBacklogs backlogs;
   private final ReplicaContext.Stopwatch sinceProbe;
+  private final ReplicaContext.Stopwatch sinceTimelyCommits;
   private @Nullable LinkProbe probe;
   private long maxTransferNanos;
   private long probeCount;
@@ -35,6 +36,9 @@ final class UplinkComparison {
   /** The part of {@link #probedSenders} that has failed before the latest probe. */
   private int earlierSenders = ReplicaSets.EMPTY;
 
+  /** The least upper bound on the rate since the last probe. A young backlog gives a loose one. */
+  private double commitBytesPerNano = Double.POSITIVE_INFINITY;
+
   private boolean fasterPeerFound;
 
   UplinkComparison(ReplicaContext context, LocalState local, LinkBacklogs backlogs) {
@@ -42,12 +46,15 @@ final class UplinkComparison {
     this.local = local;
     this.backlogs = backlogs;
     sinceProbe = context.createStopwatch();
+    sinceTimelyCommits = context.startStopwatch();
   }
 
   /** Discards the results, because the backlog has ended. */
   void resetResults() {
     probe = null;
     probeCount = 0;
+    commitBytesPerNano = Double.POSITIVE_INFINITY;
+    sinceTimelyCommits.restart();
     probedSenders = ReplicaSets.EMPTY;
     fasterPeerFound = false;
   }
@@ -75,6 +82,8 @@ final class UplinkComparison {
    * backlog of {@code ageNanos}.
    */
   boolean checkFasterPeer(long ageNanos) {
+    commitBytesPerNano =
+        Math.min(commitBytesPerNano, backlogs.estimateCommitBytesPerNano(ageNanos));
     if (probe != null) {
       // A successor would wait for the same late replies.
       int recipients =
@@ -84,6 +93,7 @@ final class UplinkComparison {
         probe = null;
       }
     } else if (!fasterPeerFound
+        && sinceTimelyCommits.hasElapsed(TRANSFER_DURATION_NANOS - ageNanos)
         && (probeCount <= context.getMembership().getToleratedFailures()
             || sinceProbe.hasElapsed(LinkProbe.MIN_INTERVAL_NANOS))) {
       startProbe(ageNanos);
@@ -113,7 +123,7 @@ final class UplinkComparison {
     int recipients = context.getPeerSet() & ~omitted;
     double requiredBytesPerNano =
         MIN_RATE_FACTOR
-            * backlogs.estimateCommitBytesPerNano(ageNanos)
+            * commitBytesPerNano
             * (context.getReplicaCount() - 1)
             / Math.max(1, ReplicaSets.countMembers(recipients));
     int sizeBytes =
@@ -126,6 +136,7 @@ final class UplinkComparison {
     earlierSenders = probedSenders;
     probedSenders |= ReplicaSets.of(sender);
     probeCount++;
+    commitBytesPerNano = Double.POSITIVE_INFINITY;
     sinceProbe.restart();
   }
 }
