@@ -131,6 +131,8 @@ Bugs:
 - [HANG-446: a leader that could not replicate got a second turn](hang-446-resigned-leader-gets-a-second-turn.md)
 - [HANG-261: a needless tail shared a follower's link with the leader's appends](hang-261-tail-shares-the-link-with-appends.md)
 - [HANG-600: a leader did not count a voter that only it was far from](hang-600-excluded-voter-is-not-counted.md)
+- [HANG-260: probes and resent backlogs kept slow links full](hang-260-probes-and-backlogs-fill-slow-links.md)
+- [HANG-263: after a late election, a gateway sent its oldest writes first](hang-263-backlog-goes-oldest-first.md)
 
 ## Reads, grants and clocks
 
@@ -636,6 +638,7 @@ Bugs:
 - [WRONG-64: the simulator's history check reports a correct result (no bug in the product)](wrong-64-history-check-outruns-feed.md)
 - [The simulator excuses only LOSS-12's second](bounding-the-excused-loss.md)
 - [The campaign's profile `outages`](campaign-profile-outages.md)
+- [A large campaign of outages](large-campaign-of-outages.md)
 - [Scripts for HANG-261 and HANG-263](scripts-for-hang-261-and-263.md)
 
 ## Reviews and independent tests

@@ -70,3 +70,24 @@ These changes of the gateway's byte limit were tried in the simulator, with seed
 
 None was kept. Several pass the test, but only for its record size or its seed, and the last four refuse ordinary writes after every timeout.
 A gateway acts only after its first timeout, when the leader's queue already exceeds the election timeout. The remaining idea is a bound at the leader that follows its commit rate.
+
+## Five attempts at stalls of all replicas (failed)
+
+Each replica runs for 250 ms after each stall, and leases are on. The cells are simulated seconds until every gateway has had a write, for seed 1; 40 means none in that time. Each change was built, and none was kept.
+
+| Change | Leader killed; stalls of 1.2 s | 1.5 s | 1.8 s | 2 s | 2.4 s | 2.8 s, the test | Live leader; 2 s | 2.8 s |
+|---|---|---|---|---|---|---|---|---|
+| None | 9.3 | 15.9 | 11.3 | 12.7 | 14.3 | 40 | 19.6 | 40 |
+| A: a gateway that has stalled itself takes no proxy | 9.3 | 15.9 | 11.3 | 12.7 | 14.3 | 40 | 19.6 | 40 |
+| B: a request's timeout omits the gateway's last stall | 6.6 | 11.3 | 13.2 | 14.7 | 32.8 | 17.3 | 15.2 | 31.4 |
+| D: a stalled replica gives a fast ballot 6 s before its pre-vote | 16.9 | 17.8 | 17.5 | 19.6 | 35.2 | 40 | 19.6 | 40 |
+| E: a stall does not lower a candidate's rank | 9.3 | 15.9 | 11.3 | 12.7 | 14.3 | 40 | 22.1 | 40 |
+| B, and C: the witnesses' window is 8 s | 6.6 | 11.3 | 13.2 | 14.7 | 32.8 | 17.3 | 4.0 | 5.5 |
+| A, B and C | 6.6 | 11.3 | 13.2 | 14.7 | 17.2 | 17.3 | 4.0 | 5.5 |
+| All five | 18.3 | 18.7 | 13.5 | 20.2 | 25.0 | 17.7 | 4.0 | 5.5 |
+
+The review's guess was that ballots depose each other, and D tested it. It only delayed the election: in the test's trace the fast ballot is split, and with leases on it needs all eight votes.
+
+With a live leader the cause is the witnesses' rule. A commit needs four replies to a heartbeat of the last second, so it happens only when running periods coincide. C ends that, but widens LOSS-12 from one second to eight, so it is not a fix.
+
+After a kill, every step costs a running period, and the test's last gateway has three in its 10 s. The election alone takes four now.
