@@ -303,6 +303,7 @@ Bugs:
 - [One account of the state's heap](heap-account.md)
 - [OTHER-385: the buyers' order index never shrank](other-385-order-index.md)
 - [One sum for the volume](volume-budget.md)
+- [HANG-706: on a small heap, a replica that fell behind stayed behind](hang-706-lagging-replica-stays-behind.md)
 
 ## Rollbacks, lost disks and identity
 

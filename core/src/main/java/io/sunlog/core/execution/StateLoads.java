@@ -53,9 +53,6 @@ public final class StateLoads {
   /** Bounds the protocol thread's work for a batch, whose scopes need not exist. */
   private static final int MAX_BATCH_PREFETCH_COUNT = 32;
 
-  /** Loads further ahead of the applied index could be evicted before their use. */
-  private static final int MAX_PREFETCH_INDEX_COUNT = 1 << 16;
-
   /** Bounds the units that change before a snapshot that becomes due can be captured. */
   private static final int MAX_QUEUED_ENTRY_BYTES = 128 << 10;
 
@@ -66,12 +63,12 @@ public final class StateLoads {
   private final CallbackQueue callbacks;
   private final BiConsumer<ColdQueries, Runnable> queryListener;
   private final Set<DiskRequest.LoadUnits> prefetches = new HashSet<>();
+  private final PrefetchWindow window = new PrefetchWindow();
   private final ArrayDeque<ColdQueries> waitingQueries = new ArrayDeque<>();
   private final IdentityHashMap<DiskRequest.LoadUnits, Reservation> loadingQueries =
       new IdentityHashMap<>();
   private final List<ColdQueries> failedQueries = new ArrayList<>();
   private @Nullable Pager pager;
-  private long prefetchedIndex;
   private long commandLoadBytes;
   private int reservationCount;
   private boolean evictionQueued;
@@ -183,17 +180,19 @@ public final class StateLoads {
    */
   void prefetchEntries(long appliedIndex) {
     LogView log = local.log();
-    long fromIndex = Math.max(prefetchedIndex, appliedIndex) + 1;
-    prefetchedIndex = Math.min(log.getLastIndex(), appliedIndex + MAX_PREFETCH_INDEX_COUNT);
+    window.recordAppliedIndex(appliedIndex);
+    long fromIndex = window.getNextIndex();
+    long lastIndex = Math.min(log.getLastIndex(), window.getLastIndex());
+    window.recordPrefetchedIndex(lastIndex);
     if (pager == null || pager.isFullyResident()) {
       return;
     }
-    for (long index = fromIndex; index <= prefetchedIndex; ) {
+    for (long index = fromIndex; index <= lastIndex; ) {
       LogEntry entry = log.getEntry(index);
       CommandBatch batch = entry.getBatch();
       if (batch != null && entry.getFirstIndex() == index) {
         if (prefetches.size() + batch.getScopeCount() > MAX_PREFETCH_COUNT) {
-          prefetchedIndex = index - 1;
+          window.recordPrefetchedIndex(index - 1);
           return;
         }
         prefetchCommands(batch);
@@ -263,6 +262,7 @@ public final class StateLoads {
         prefetches.contains(prefetch) && !prefetch.equals(awaitedPrefetch) ? prefetch : null;
     if (awaitedPrefetch == null) {
       context.submitDiskRequest(entryLoad);
+      window.recordMiss();
     }
   }
 

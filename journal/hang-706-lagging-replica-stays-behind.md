@@ -1,0 +1,20 @@
+# HANG-706: on a small heap, a replica that fell behind stayed behind
+
+Found by an independent tester at the peak load (a model), on real processes.
+
+**Symptom.** Nine replicas with heaps of 512 MiB answer 450,000 operations a second, with the resident events at their limit. After one kill of the leader they answered 52,000 to 331,000 until the load ended, with a third of the CPU time idle. After a restart of all it was 35,000 to 154,000, in three of three runs. With heaps of 3 GiB they recovered.
+
+**Cause.** A replica loads the events of the next 65,536 indexes ahead of their use. One that is current has far fewer entries than that. One that lags fills the whole range, whose events do not fit: they are skipped, or evicted before their use, and never requested again. Each is then loaded on demand, one at a time, while execution waits.
+
+**Fix.** `PrefetchWindow` halves the range at each load on demand, down to 1,024 indexes, and examines it again. It grows by one index for 16 applied ones.
+
+Pinning each prefetched event until its entry is applied would be exact. But the pager would need each load's index, and pins for entries that a new leader replaces. It was not built.
+
+**Test.** `PrefetchWindowTest` counts the loads on demand among 200,000 commands, a tenth of them for 4,000 cold units:
+
+| Resident units | Before | After |
+|---|---|---|
+| 500 | 17,855 | 239 |
+| 2,000 | 10,060 | 358 |
+
+I had guessed under 200. The rest are units that are resident when the range reaches them, and evicted before their use.
