@@ -7,6 +7,9 @@ Found by an independent tester at the peak load (a model), on real processes.
 **Cause.** A replica loads the events of the next 65,536 indexes ahead of their use. One that is current has far fewer entries than that. One that lags fills the whole range, whose events do not fit: they are skipped, or evicted before their use, and never requested again. Each is then loaded on demand, one at a time, while execution waits.
 
 **Fix.** `PrefetchWindow` halves the range at each load on demand, down to 1,024 indexes, and examines it again. It grows by one index for 16 applied ones.
+The protocol thread also no longer collects input for 1 to 3.5 ms while an entry waits for its load.
+
+The first version examined the range again at every miss. In `ColdWritesTest`, where 180 writes alternate between large events, the repeated prefetches then delayed some beyond their timeout. So a miss counts only in a range of at least 1,024 indexes.
 
 Pinning each prefetched event until its entry is applied would be exact. But the pager would need each load's index, and pins for entries that a new leader replaces. It was not built.
 

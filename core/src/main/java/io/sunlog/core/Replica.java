@@ -699,6 +699,11 @@ public final class Replica {
     return tuner.isOpeningNear();
   }
 
+  /** Returns whether execution waits for a load, so that a longer iteration would delay it. */
+  public boolean isEntryWaiting() {
+    return applier.getLoads().isEntryWaiting();
+  }
+
   public ReplicaStatus getStatus() {
     return reporter.createStatus(gateway.getPendingCount() + controlRequests.getPendingCount());
   }

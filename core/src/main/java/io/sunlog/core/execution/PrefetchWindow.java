@@ -37,8 +37,14 @@ final class PrefetchWindow {
     prefetchedIndex = index;
   }
 
-  /** The other units in the range may be missing too, so it is examined again. */
+  /**
+   * The other units in the range may be missing too, so it is examined again. A miss among fewer
+   * indexes than the minimum is of a large unit, whose repeated prefetch would only delay others.
+   */
   void recordMiss() {
+    if (prefetchedIndex - appliedIndex < MIN_INDEX_COUNT) {
+      return;
+    }
     indexCount = Math.max(MIN_INDEX_COUNT, indexCount / 2);
     prefetchedIndex = appliedIndex;
   }

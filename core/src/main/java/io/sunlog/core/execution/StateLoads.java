@@ -275,7 +275,7 @@ public final class StateLoads {
     return pager == null || pager.isFullyResident() ? Long.MAX_VALUE : MAX_QUEUED_ENTRY_BYTES;
   }
 
-  boolean isEntryWaiting() {
+  public boolean isEntryWaiting() {
     return entryLoad != null;
   }
 

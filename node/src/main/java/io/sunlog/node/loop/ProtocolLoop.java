@@ -322,7 +322,7 @@ public final class ProtocolLoop {
   }
 
   private void runIteration() {
-    if (iterationIntervalNanos > 0) {
+    if (iterationIntervalNanos > 0 && !replica.isEntryWaiting()) {
       long collectionNanos = lastFlushNanos + iterationIntervalNanos - ProtocolClock.readNanos();
       if (collectionNanos >= MIN_WAIT_NANOS) {
         LockSupport.parkNanos(this, collectionNanos);
