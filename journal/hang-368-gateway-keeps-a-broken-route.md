@@ -9,11 +9,12 @@ A replica whose only peer is itself cut from the leader answered no order in 20 
 
 ## The lossy link
 
-`ProposalLossDetector` counts a proposal as lost if it is due for a resend after 2.5 s on one direct route, no grant delays it, and the leader's heartbeat shows a log that is all committed and applied here. The replica then proxies for 60 s. It stays ready, but its heartbeats stop offering service, so two such neighbours do not choose each other.
+`ProposalLossDetector` counts a proposal as lost if it is due for a resend after 2.5 s on one direct route, no grant delays it, and the leader's heartbeat shows a log that both have applied. The replica then proxies for 60 s. It stays ready, but its heartbeats stop offering service, so two such neighbours do not choose each other.
 
 | Option | Verdict, by reasoning unless it says otherwise |
 |---|---|
 | Proxy after any timeout on the direct route | In an overload all gateways would proxy, and duplicate their entries. A leader with a queue is never idle. A busy cluster needs no rule, as the stalled acknowledgements make the replica lag |
+| Take a leader whose log is all committed, and applied here, for idle | The first version. A follower that loads events faster than the leader then blamed its link for the leader's queue, as `ColdWritesTest.writesThatWaitForTheLeadersLoadsDoNotCountAsLostOnTheLink` showed. The heartbeat has no applied index, but the last index of the feed is a lower bound |
 | Count the replica as not serving, as for a slow link | If the leader's own downlink is at fault, all followers but one would leave the load balancer, although reads and small writes work |
 | Relay only the resent proposal | Each large write would still stall the connection, and the reads behind it |
 | Count the losses of every proxied batch | Built. Nine cases of `ProxyFallbackTest` failed, as the write that should time out succeeded, so they no longer tested that a gateway leaves its proxy. They count only if the gateway reaches no other proxy |

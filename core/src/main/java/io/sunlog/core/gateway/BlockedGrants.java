@@ -95,13 +95,14 @@ final class BlockedGrants {
   private boolean canLeaderReachHolder(Grant grant) {
     PeerView peers = local.peers();
     int holder = grant.getHolder();
-    long bootId = holder == context.getSelf() ? context.getBootId() : peers.getBootId(holder);
-    if (bootId != 0 && bootId != grant.getBootId(holder)) {
+    boolean own = holder == context.getSelf();
+    if ((own || peers.isConnected(holder))
+        && (own ? context.getBootId() : peers.getBootId(holder)) != grant.getBootId(holder)) {
       return false;
     }
     int leader = local.terms().getLeader();
     if (leader == context.getSelf()) {
-      return holder == leader || peers.isConnected(holder);
+      return own || peers.isConnected(holder);
     }
     Predicate<Message.Heartbeat> reachesHolder =
         heartbeat -> heartbeat.roundTripMicros()[holder] != Observation.UNREACHABLE;

@@ -368,6 +368,7 @@ public final class Gateway {
   private boolean dependsOnLeaderLink(PendingCommandBatch batch) {
     return batch.attemptExecutor == context.getSelf()
         && (batch.proxyOrigin == null || !router.reachesOtherProxy(batch.proxyOrigin.sender()))
+        && batch.attemptTerm == route.term()
         && batch.barrier == null
         && !batch.isBlocked()
         && !blockedGrants.isAwaitingRevocation();
@@ -455,7 +456,9 @@ public final class Gateway {
       return;
     }
     long latencyNanos = context.getNowNanos() - batch.arrivalNanos;
+    // A barrier refuses an unissued client id without an entry.
     if (batch instanceof PendingCommandBatch writes
+        && writes.barrier == null
         && results.getCount() == batch.getRequestCount()) {
       blockedGrants.recordAnswer(writes.commands);
     }

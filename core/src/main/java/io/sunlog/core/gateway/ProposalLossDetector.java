@@ -65,8 +65,12 @@ final class ProposalLossDetector {
     }
   }
 
-  /** A leader with a queue has uncommitted entries, so an overload never counts as a loss. */
+  /**
+   * A leader with a queue has entries that it has yet to apply, and that its feed therefore lacks.
+   * So neither an overload nor a slow command counts as a loss.
+   */
   private static boolean isIdle(Message.Heartbeat leader, long appliedIndex) {
-    return leader.lastPosition().index() == appliedIndex && leader.commitIndex() == appliedIndex;
+    return leader.lastPosition().index() == appliedIndex
+        && leader.feed().lastIndex() == appliedIndex;
   }
 }

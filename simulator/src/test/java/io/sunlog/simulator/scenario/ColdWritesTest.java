@@ -78,6 +78,23 @@ class ColdWritesTest extends Scenario {
     assertThat(awaitOk(sale).getLatency()).isLessThan(ofSeconds(2));
   }
 
+  /** The followers load faster, so they have applied the whole log while the leader has a queue. */
+  @Test
+  void writesThatWaitForTheLeadersLoadsDoNotCountAsLostOnTheLink() {
+    startWithLargeEvents(2);
+    getReplica(TOKYO_1).slowDisk(ofMillis(200), ofMillis(200));
+    repeatAction(ofMillis(700), () -> submitOrder(TOKYO_2, SEAT));
+
+    for (Request order : createOrders(number -> number % 2)) {
+      cluster.submitRequest(TOKYO_2, order);
+      cluster.runFor(ofMillis(5));
+    }
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(cluster.findLeader()).isEqualTo(TOKYO_1);
+    assertThat(cluster.getStatus(TOKYO_2).leaderLinkLossy()).isFalse();
+  }
+
   private void startWithLargeEvents(int eventCount) {
     startCluster();
     for (int number = 0; number < eventCount; number++) {
