@@ -38,3 +38,14 @@ No such argument holds, so the row stays open. If a replica acknowledges only pr
 With `w` = 3 the same happens if two of three holders fail while the other six are far behind on slow links. But no promise requires prefixes.
 A lagging replica could fsync a new entry after a gap, as the entries in the gap already have their copies. Elections would then have to merge the logs of all voters, and reads to count such entries.
 That is another consensus protocol. The smaller change above, a read quorum that is stored ahead of the log, ends only the case of a large `w`.
+
+## An attempt: a fresh snapshot instead of the log
+A follower that commits need, and that lacked over 4 MB, got a snapshot that its source took on demand. The table has the longest gap in the test's scenario, in simulated seconds.
+
+| State | As it is | With the change |
+|---|---|---|
+| A few kB, as in the test, whose records change no state | 13.0 | 4.8 |
+| 15 MB | Not run; the log is the same | 20.2 |
+
+So it would pass the test, and not end the bug: a real inventory is far larger than the missing log, and the smaller of the two is still bytes on a slow link. A catch-up already takes an existing snapshot that is much smaller than the log.
+The change was removed. The read quorum that is stored ahead of the log remains the only known fix for a large `w`, and is still not built.

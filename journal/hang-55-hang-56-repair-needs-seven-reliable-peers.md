@@ -71,3 +71,19 @@ The model assumes that a start writes its mark before every acknowledgement or n
 
 `RollbackOutageTest` has three expected failures, and shows that the recovery keeps the sale.
 `ConnectedHolderTest.writesResumeAfterRollbackBesideACopiedHolder` and `writesResumeAfterRollbackBesideAFlaggedHolder` are expected to fail too.
+
+## An attempt: trust the intact last leader
+
+The six include the last leader, and a later leader would have needed their votes. So the repair was made to accept six reliable peers if one of them wrote the last term's last entry as its leader.
+
+| Test | Result |
+|---|---|
+| `writesResumeAfterThreeRollbacks` | Passed |
+| `writesResumeAfterThreeRollbacksAndAnotherRestart` | Still failed: the lost state is only in memory |
+| `threeFollowersThatCommittedWithoutTheirLeaderWaitForARecovery`, new | Failed: tokyo-2 became a voter without a sale that it had acknowledged |
+
+A leader commits on any three fsyncs, so its own disk can lack an acknowledged sale. In the new test those three are the followers, and their watermarks are outdated too. The six have the same entries in both runs.
+Writes would resume without the sale and without an operator's confirmation, so the rule was removed.
+
+It would need every commit to include the leader's own fsync. A hung disk of the leader now delays no write by more than 20 ms, and would then stop all of them until it counts as stalled, 1.5 s later.
+That would make one ordinary fault worse, to spare the operator a command after three rollbacks.

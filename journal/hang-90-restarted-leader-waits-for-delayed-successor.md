@@ -13,3 +13,17 @@ The rejection protects against a reverted leader's forked log.
 
 **Tests.** `CampaignTest.restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedSuccessor` is expected to fail. It runs the seed, so a change of the schedule can make it pass without a fix.
 Three scripted scenarios with 9 replicas did not reproduce the wait.
+
+## An attempt: send only what the leader has synced
+
+[The price](last-outage-rows.md#hang-90) was then measured. With one changed line in `AppendSender`, a leader sends an entry only after its own fsync, so a power loss leaves no follower ahead of it.
+`SlowHolderTest.restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedFollower` passed.
+
+| Simulated, in Tokyo | As it is | With the change |
+|---|---|---|
+| Mean of 100 writes, fsyncs of 1 ms | 33.7 ms | 34.8 ms |
+| The same, fsyncs of 10 ms | 42.7 ms | 52.6 ms |
+| Longest gap once the leader's disk hangs | 0.02 s | 2.0 to 2.2 s |
+
+`DiskFaultTest.leaderWithHungDiskHandsOff` and one case of `saleIsNotAcknowledgedBeforeThreeFsyncs` failed, since even the handoff is an entry. Sending unsynced entries from a stalled disk would bring the wait back for that case.
+Every write would pay a second fsync in series for an outage that needs a round trip of 8 s, and any other restarted voter would still wait ([HANG-376](hang-376-restarted-voter-waits.md)). The change was removed.

@@ -68,6 +68,39 @@ class RollbackOutageTest extends RollbackScenario {
     assertThat(readSeat(LONDON_1, SEAT)).isEqualTo(SEAT_STATE_SOLD);
   }
 
+  /**
+   * The three followers commit a sale before the leader's fsync, and return with outdated marks.
+   * The six intact replicas, the last leader among them, equal those of the expected failures.
+   */
+  @Test
+  void threeFollowersThatCommittedWithoutTheirLeaderWaitForARecovery() {
+    startCluster();
+    List<SimulatedReplica> holders =
+        Arrays.stream(THREE_FOLLOWERS).mapToObj(this::getReplica).toList();
+    List<MemoryFileSystem> backups = holders.stream().map(SimulatedReplica::copyDisk).toList();
+    sellSeat(TOKYO_1, SEAT + 1);
+    cluster.runFor(ofSeconds(2));
+    List<MemoryFileSystem> outdatedMarks =
+        holders.stream().map(holder -> holder.getRuntimeDirectory().copy()).toList();
+    network.isolateReplicas(TOKYO_1, SEOUL, TOKYO_2, VIRGINIA_2);
+    getReplica(TOKYO_1).hangDisk();
+    sellSeat(TOKYO_1, SEAT);
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    getReplica(TOKYO_1).repairDiskSpeed();
+    for (int index = 0; index < holders.size(); index++) {
+      holders.get(index).rollBackVolume(backups.get(index));
+      holders.get(index).setRuntimeDirectory(outdatedMarks.get(index));
+    }
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+  }
+
   /** seoul-1 could have committed a later sale with the two absent replicas. */
   @Test
   void writesResumeOnceARolledBackReplicaHasSevenReliablePeers() {
