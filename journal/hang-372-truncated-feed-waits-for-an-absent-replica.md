@@ -18,4 +18,4 @@
 
 **Cost.** In that state, a reader of the whole feed does not get a prefix that only an absent replica has. It is told where it starts.
 
-**Test.** `UpgradeTest.test_truncated_feed_is_served_and_backed_up_within_20_s_while_a_replica_is_down` has the original bound, and was the expected failure. It needs a checkout of cffc894 or 30b2e9ac, so CI skips it, and runs `FeedHistoryTest.feedStartsAfterAPrefixThatAnElectionQuorumLacks`.
+**Test.** `UpgradeTest.test_truncated_feed_is_served_and_backed_up_within_20_s_while_a_replica_is_down` has the original bound, and was the expected failure. It needs a checkout of cffc894 or 30b2e9ac, and passed with cffc894, as did the tester's script. CI skips it, and runs `FeedHistoryTest.feedStartsAfterAPrefixThatAnElectionQuorumLacks`.

@@ -451,6 +451,8 @@ public final class Replica {
     Replicator replicator = leaderRole.getReplicator();
     switch (event) {
       case DiskEvent.Written(long sequence) -> mutable.disk().completeWrites(sequence);
+      case DiskEvent.WitnessedCommitSaved saved ->
+          mutable.disk().completeWitnessedCommit(saved.commit());
       case DiskEvent.FeedAppended(long lastIndex) -> mutable.disk().completeFeedWrites(lastIndex);
       case DiskEvent.EntriesRead read -> {
         if (!uploader.completeRead(read) && replicator != null) {
@@ -584,6 +586,7 @@ public final class Replica {
     mutable.detector().advanceTime(leaderRole.getHandoffTarget());
     recovery.advanceTime();
     revertDetector.advanceTime();
+    mutable.disk().saveWitnessedCommitIfDue();
     commitGuard.recordTermBoundaries();
     if (local.drain().isStarted()) {
       advanceDrain();

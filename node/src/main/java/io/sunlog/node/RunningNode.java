@@ -173,6 +173,7 @@ final class RunningNode implements SunlogNode {
     RunningNode node;
     try {
       StateMachineFile.recordName(fileSystem, stateMachineName);
+      storage.createWitnessedCommitFile();
       node = new RunningNode(configuration, storage, loader, stateMachineName, logger);
     } catch (IOException | RuntimeException e) {
       logger.close();

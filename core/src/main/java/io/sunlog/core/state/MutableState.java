@@ -67,6 +67,9 @@ public record MutableState(
     // Applying starts now rather than after an election.
     log.commitThrough(Math.min(metadata.getCommitIndex(), log.getLastIndex()));
     commitRecordedPosition(log, recovered.commitPosition());
+    if (recovered.witnessedCommit().epochTerm() == metadata.getEpoch().term()) {
+      metadata.raiseWitnessedCommit(recovered.witnessedCommit().position());
+    }
     DiskWriter disk = new DiskWriter(context, log, metadata);
     log.addListener(disk);
     PeerTable peers = new PeerTable(context);

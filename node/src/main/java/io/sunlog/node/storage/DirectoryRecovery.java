@@ -82,6 +82,7 @@ final class DirectoryRecovery {
     if (log.getMetadata() == null) {
       // A new log may belong to a cluster that uses the same terms again.
       CommitPositionFile.deleteFile(fileSystem);
+      WitnessedCommitFile.deleteFile(fileSystem, names);
       if (damage == null && names.contains(FileKind.EPOCH.getName())) {
         fileSystem.deleteFile(FileKind.EPOCH.getName());
       }
@@ -141,6 +142,7 @@ final class DirectoryRecovery {
               log.getSnapshotEntry(),
               log.getEntries(),
               CommitPositionFile.readPosition(fileSystem),
+              WitnessedCommitFile.recoverCommit(fileSystem),
               detachedFeed.getUntriedIndexes(),
               unconfirmedFeed.getIndexes(),
               verdict.valid(),

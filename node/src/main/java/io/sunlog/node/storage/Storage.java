@@ -41,6 +41,7 @@ public final class Storage implements Closeable {
   private final CopyDetector copyDetector;
   private final ExternalWatermark watermark;
   private final CommitPositionFile commitPositionFile;
+  private final WitnessedCommitFile witnessedCommitFile;
   private final EpochFile epochFile;
   private final SnapshotStore snapshots;
   private final LogWriter logWriter;
@@ -70,6 +71,7 @@ public final class Storage implements Closeable {
     this.watermark = watermark;
     this.fileSystem = fileSystem;
     this.commitPositionFile = new CommitPositionFile(fileSystem);
+    this.witnessedCommitFile = new WitnessedCommitFile(fileSystem);
     this.epochFile = new EpochFile(fileSystem, recovered.state().epoch());
     this.lock = lock;
     this.directoryRecords = directoryRecords;
@@ -199,6 +201,13 @@ public final class Storage implements Closeable {
     runGuarded(() -> commitPositionFile.writeLogTime(time));
   }
 
+  /**
+   * Saves the first {@link DiskRequest.SaveWitnessedCommit} an fsync. Call it before any request.
+   */
+  public void createWitnessedCommitFile() throws IOException {
+    runGuarded(witnessedCommitFile::createFile);
+  }
+
   /** Records the end of the log before a stop, so that the loss of any frame is damage. */
   public void recordLogEnd() throws IOException {
     LogWriter.Tail tail = logWriter.getTail();
@@ -301,6 +310,7 @@ public final class Storage implements Closeable {
         snapshots;
         watermark;
         commitPositionFile;
+        witnessedCommitFile;
         feed;
         feedTransfers) {
       logWriter.close();
@@ -320,6 +330,10 @@ public final class Storage implements Closeable {
         case DiskRequest.Write write -> writes.add(write);
         case DiskRequest.SaveDiscardedEntries(List<LogEntry> entries) ->
             DiscardedEntries.saveEntries(fileSystem, entries);
+        case DiskRequest.SaveWitnessedCommit save -> {
+          witnessedCommitFile.writeCommit(save.commit());
+          events.accept(new DiskEvent.WitnessedCommitSaved(save.commit()));
+        }
         case DiskRequest.CompactLog(long index) -> compactIndex = Math.max(compactIndex, index);
         case DiskRequest.AppendFeed(List<FeedRecord> records) -> feedRecords.addAll(records);
         case DiskRequest.SkipFeed(long index) -> feedIndex = Math.max(feedIndex, index);

@@ -14,6 +14,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.model.message.Message.HeartbeatReply;
@@ -29,6 +30,7 @@ import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -57,6 +59,30 @@ class CommitWitnessTest extends RollbackScenario {
     assertThat(getEvents(ELECTION_WON)).isEmpty();
     assertThat(getReporters(COMMIT_UNREACHABLE)).contains(SEOUL, LONDON_1).doesNotHaveDuplicates();
     assertNoReadIsAnswered(SEOUL, LONDON_1);
+    assertSaleSurvives();
+  }
+
+  /** HANG-377. The witnesses' logs and metadata have nothing of the sale. */
+  @Test
+  void saleThatWitnessesStoredBesideTheirLogsSurvivesARollbackAndTheirPowerLoss() {
+    startCluster();
+    applyToReplicas(replica -> replica.hangDiskQueue(DiskRequest.Queue.LOG), WITNESSES);
+    Arrays.stream(WITNESSES).forEach(witness -> network.cutLink(SEOUL, witness));
+    MemoryFileSystem backup = getReplica(SEOUL).copyDisk();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(3));
+    assertThat(cluster.getStatus(TOKYO_1).leader()).isEqualTo(TOKYO_1);
+    applyToReplicas(SimulatedReplica::losePower, getAllReplicas());
+    getReplica(SEOUL).rollBackDisk(backup);
+    applyToReplicas(SimulatedReplica::repairDiskSpeed, WITNESSES);
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, TOKYO_2));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(DISK_FLAGGED)).isEmpty();
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
     assertSaleSurvives();
   }
 

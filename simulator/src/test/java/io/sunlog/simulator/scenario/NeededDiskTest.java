@@ -123,12 +123,21 @@ class NeededDiskTest extends LivenessScenario {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-377", withExceptions = AssertionError.class)
   void healthyQuorumCommitsAlthoughAllOtherDisksAreSlow() {
     startCluster();
     setWriteTime(ofSeconds(9), DISTANT_REPLICAS);
 
     assertThat(measureLongestWriteGap(ofSeconds(20), TOKYO_1)).isLessThan(MAX_WRITE_GAP);
+  }
+
+  /** No witness can store a position in less than one write. */
+  @Test
+  @ExpectedToFail(value = "HANG-377", withExceptions = AssertionError.class)
+  void healthyQuorumCommitsAlthoughAWriteOfAllOtherDisksTakesTwelveSeconds() {
+    startCluster();
+    setWriteTime(ofSeconds(12), DISTANT_REPLICAS);
+
+    assertThat(measureLongestWriteGap(ofSeconds(15), TOKYO_1)).isLessThan(MAX_WRITE_GAP);
   }
 
   private void setWriteTime(Duration writeTime, int... replicas) {

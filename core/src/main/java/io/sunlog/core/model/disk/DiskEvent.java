@@ -13,6 +13,8 @@ public sealed interface DiskEvent {
   /** Every write up to {@code sequence} is durable. */
   record Written(long sequence) implements DiskEvent {}
 
+  record WitnessedCommitSaved(WitnessedCommit commit) implements DiskEvent {}
+
   /** The change feed is readable up to {@code lastIndex}. */
   record FeedAppended(long lastIndex) implements DiskEvent {}
 

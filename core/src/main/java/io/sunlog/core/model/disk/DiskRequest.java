@@ -53,7 +53,7 @@ public sealed interface DiskRequest {
     return switch (this) {
       case Write _, CompactLog _, SaveDiscardedEntries _ -> Queue.LOG;
       case AppendFeed _, SkipFeed _ -> Queue.FEED;
-      case HistoryRequest _ -> Queue.HISTORY;
+      case HistoryRequest _, SaveWitnessedCommit _ -> Queue.HISTORY;
       case LoadUnits load ->
           load.forCommand() ? selectCommandLoadQueue(load.units()) : Queue.QUERY_LOAD;
       case RepairUnit _ -> Queue.QUERY_LOAD;
@@ -114,6 +114,12 @@ public sealed interface DiskRequest {
       this(sequence, metadata, resetTo, truncateFrom, entries, false);
     }
   }
+
+  /**
+   * Durably replaces {@link RecoveredState#witnessedCommit}, without waiting for a {@link Write}.
+   * Answers {@link DiskEvent.WitnessedCommitSaved}.
+   */
+  record SaveWitnessedCommit(WitnessedCommit commit) implements DiskRequest {}
 
   /** Durably keeps {@code entries} outside the log, before a later {@link Write} removes them. */
   record SaveDiscardedEntries(List<LogEntry> entries) implements DiskRequest {}

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param entries the stored entries after the snapshot
  * @param commitPosition a position that an earlier start knew as committed, or the origin. The log
  *     need not contain it.
+ * @param witnessedCommit the last {@link DiskRequest.SaveWitnessedCommit}
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
  * @param unconfirmedFeed the indexes that {@link DiskRequest.SaveUnconfirmedFeed} has stored
@@ -48,6 +49,7 @@ public record RecoveredState(
     @Nullable LogEntry snapshotEntry,
     List<LogEntry> entries,
     LogPosition commitPosition,
+    WitnessedCommit witnessedCommit,
     IndexSet detachedFeed,
     IndexSet unconfirmedFeed,
     boolean watermarkValid,
@@ -65,6 +67,7 @@ public record RecoveredState(
           null,
           List.of(),
           LogPosition.ORIGIN,
+          WitnessedCommit.NONE,
           IndexSet.EMPTY,
           IndexSet.EMPTY,
           false,

@@ -3,6 +3,7 @@ package io.sunlog.core.state.durable;
 import static io.sunlog.core.model.support.Invariants.checkInvariant;
 
 import io.sunlog.core.model.disk.DiskRequest;
+import io.sunlog.core.model.disk.WitnessedCommit;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.DurableWatermark;
@@ -29,7 +30,7 @@ public final class DiskWriter implements DiskView, LogListener {
     final long sequence;
     final long submitNanos;
     final DurableWatermark mark;
-    final @Nullable LogPosition witnessedCommit;
+    final @Nullable WitnessedCommit witnessedCommit;
     long lastIndex;
 
     PendingWrite(
@@ -37,7 +38,7 @@ public final class DiskWriter implements DiskView, LogListener {
       this.sequence = write.sequence();
       this.submitNanos = submitNanos;
       this.mark = metadata.getMark(last);
-      this.witnessedCommit = write.metadata() == null ? null : metadata.getWitnessedCommit();
+      this.witnessedCommit = write.metadata() == null ? null : WitnessWriter.getCommit(metadata);
       this.lastIndex = last.index();
     }
   }
@@ -52,6 +53,7 @@ public final class DiskWriter implements DiskView, LogListener {
   private final LatencyHistogram writeLatencies = new LatencyHistogram();
   private final WindowedMinimum minWriteNanos = new WindowedMinimum(MIN_WRITE_PERIOD_NANOS);
   private final FeedWriter feed;
+  private final WitnessWriter witnessWriter;
   private final ReplicaContext.Stopwatch sinceCompletion;
   private final ReplicaContext.Stopwatch sinceSubmission;
   private final ReplicaContext.MinimumWait stallWait;
@@ -63,7 +65,7 @@ public final class DiskWriter implements DiskView, LogListener {
   private long durableIndex;
   private ReplicaContext.@Nullable Stopwatch sinceLoadStart;
   private DurableWatermark durableMark;
-  private LogPosition durableWitnessedCommit;
+  private WitnessedCommit durableWitnessedCommit;
   private long syncNanos;
 
   public DiskWriter(ReplicaContext context, LogView log, Metadata metadata) {
@@ -71,13 +73,14 @@ public final class DiskWriter implements DiskView, LogListener {
     this.log = log;
     this.metadata = metadata;
     feed = new FeedWriter(context);
+    witnessWriter = new WitnessWriter(context, metadata);
     sinceCompletion = context.createStopwatch();
     sinceSubmission = context.createStopwatch();
     stallWait = context.startMinimumWait(0);
     submittedIndex = log.getLastIndex();
     durableIndex = submittedIndex;
     durableMark = metadata.getMark(log.getLastPosition());
-    durableWitnessedCommit = metadata.getWitnessedCommit();
+    durableWitnessedCommit = WitnessWriter.getCommit(metadata);
   }
 
   @Override
@@ -93,7 +96,10 @@ public final class DiskWriter implements DiskView, LogListener {
   @Override
   public LogPosition getDurablePosition() {
     LogPosition lastDurable = log.getPosition(durableIndex);
-    return lastDurable.isAfter(durableWitnessedCommit) ? lastDurable : durableWitnessedCommit;
+    LogPosition saved = witnessWriter.getSavedPosition();
+    LogPosition logged = durableWitnessedCommit.position();
+    LogPosition witnessed = saved.isAfter(logged) ? saved : logged;
+    return lastDurable.isAfter(witnessed) ? lastDurable : witnessed;
   }
 
   @Override
@@ -231,6 +237,15 @@ public final class DiskWriter implements DiskView, LogListener {
     while (!continuations.isEmpty() && continuations.getFirst().sequence() <= sequence) {
       continuations.removeFirst().action().run();
     }
+  }
+
+  /** Stores the witnessed commit position by itself, if the log's writes take too long. */
+  public void saveWitnessedCommitIfDue() {
+    witnessWriter.advanceTime(getDurablePosition(), durableWitnessedCommit.epochTerm());
+  }
+
+  public void completeWitnessedCommit(WitnessedCommit commit) {
+    witnessWriter.completeSave(commit);
   }
 
   public void completeFeedWrites(long lastIndex) {
