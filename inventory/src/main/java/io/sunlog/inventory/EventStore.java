@@ -73,7 +73,7 @@ final class EventStore {
 
   private final Set<String> damagedIds = new TreeSet<>();
 
-  /** The captures up to this number lack the latest repair. */
+  /** The captures up to this number lack the latest repair or short run. */
   private long repairCaptureCount;
 
   // Threads read these without the lock.
@@ -618,7 +618,7 @@ final class EventStore {
     damagedIds.add(eventId);
     hasDamage = true;
     if (residentEvents.findEvent(eventId) != null) {
-      requestRepairSnapshot();
+      requestSnapshot();
     }
   }
 
@@ -711,10 +711,11 @@ final class EventStore {
   private void finishRepair(String eventId) {
     damagedIds.remove(eventId);
     hasDamage = !damagedIds.isEmpty();
-    requestRepairSnapshot();
+    requestSnapshot();
   }
 
-  private void requestRepairSnapshot() {
+  /** Makes a snapshot due until one that is captured from now on has been saved. */
+  synchronized void requestSnapshot() {
     repairCaptureCount = captureCount;
     snapshotNeeded = true;
   }

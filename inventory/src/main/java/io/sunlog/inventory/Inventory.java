@@ -201,11 +201,19 @@ public final class Inventory implements StateMachine {
     if (version >= 3) {
       events.getBackfill().startBackfill();
     }
+    limitOrderIndex();
   }
 
   @Override
   public void setMemoryBudget(long budgetBytes) {
     memoryBudgetBytes = budgetBytes;
+    limitOrderIndex();
+  }
+
+  private void limitOrderIndex() {
+    if (enabledVersion >= 4) {
+      events.getOrderIndex().setMemoryBudget(memoryBudgetBytes);
+    }
   }
 
   @Override

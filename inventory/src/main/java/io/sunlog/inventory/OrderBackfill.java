@@ -54,13 +54,13 @@ final class OrderBackfill {
   /** Starts to add all orders again, if the runs have over twice their entries and one more run. */
   void startRebuildIfDue() {
     OrderIndex index = store.getOrderIndex();
-    long excessEntryCount =
-        (index.getRunCount() - index.getFirstRun() - 1L) * OrderIndexRun.ENTRY_COUNT;
+    long excessEntryCount = index.countRunEntries() - OrderIndexRun.ENTRY_COUNT;
     EventTotals totals = store.getTotals();
     long maxOrderCount =
         (totals.getModelledBytes() - totals.getDiskBytes()) / MemoryModel.DERIVED_ORDER_BYTES;
     if (excessEntryCount > 2 * maxOrderCount && lastEventId.equals(COMPLETE)) {
       rebuiltRun = index.getRunCount();
+      index.setMissingChunkCount(0);
       partialEventId = "";
       finishEvent("");
     }

@@ -3,19 +3,21 @@ package io.sunlog.inventory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the events in which a buyer may have orders. Each new order appends an entry in memory, and
- * each {@link OrderIndexRun#ENTRY_COUNT} entries become a run on disk. An entry outlasts its order
- * until the {@link OrderBackfill} has replaced its run, so a reader must check the event. See
- * journal/groups-and-buyer-orders.md.
+ * each {@link OrderIndexRun#ENTRY_COUNT} entries become a run on disk, or fewer if their events'
+ * ids take much heap. An entry outlasts its order until the {@link OrderBackfill} has replaced its
+ * run, so a reader must check the event. See journal/groups-and-buyer-orders.md.
  *
  * <p>Only the thread that applies commands appends, and any thread may search.
  */
@@ -27,6 +29,17 @@ final class OrderIndex {
   private static final int MAX_DIRECT_ENTRIES = 8192;
 
   private static final int MAX_CACHED_SEARCHES = 1024;
+
+  /** The entries in memory may keep ids of this part of the working set's budget. */
+  private static final int ID_BUDGET_DIVISOR = 16;
+
+  private static final long MIN_ID_LIMIT_BYTES = 1 << 20;
+
+  /**
+   * The heap of an id besides its characters. It decides a snapshot's bytes, so it must not change.
+   */
+  private static final int ID_BYTES = 96;
+
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Asks for a buyer's events from {@code fromEventId} on. Its unit name is no event id. */
@@ -68,13 +81,45 @@ final class OrderIndex {
   private final EventStore store;
   private final SequencedMap<Search, Progress> searches = new LinkedHashMap<>();
   private volatile Tail tail = new Tail(0, 0, List.of());
+  private long idLimitBytes = Long.MAX_VALUE;
+
+  // The distinct ids of the tail's first chunks, and their heap.
+  private final Set<String> countedIds = new HashSet<>();
+  private int countedChunkCount;
+  private long countedIdBytes;
+
+  /** The chunks by which the runs since the start of the last rebuild fall short of full ones. */
+  private long missingChunkCount;
 
   OrderIndex(EventStore store) {
     this.store = store;
   }
 
+  /** Only inventory version 4 and later may call it. See journal/crash-640-order-index-ids.md. */
+  void setMemoryBudget(long budgetBytes) {
+    idLimitBytes = Math.max(MIN_ID_LIMIT_BYTES, budgetBytes / ID_BUDGET_DIVISOR);
+  }
+
   void addOrder(String buyer, String eventId) {
+    if (isLastChunkFull() && exceedsIdLimit()) {
+      finishRun();
+      store.requestSnapshot();
+    }
     addEntry(hashBuyer(buyer), eventId);
+  }
+
+  /** Returns the number of entries in the runs, unless a rebuild is in progress. */
+  long countRunEntries() {
+    return (long) (tail.runCount() - tail.firstRun()) * OrderIndexRun.ENTRY_COUNT
+        - missingChunkCount * OrderIndexChunk.CAPACITY;
+  }
+
+  long getMissingChunkCount() {
+    return missingChunkCount;
+  }
+
+  void setMissingChunkCount(long count) {
+    missingChunkCount = count;
   }
 
   /**
@@ -170,23 +215,48 @@ final class OrderIndex {
   }
 
   private void addEntry(long buyerHash, String eventId) {
-    List<OrderIndexChunk> chunks = tail.chunks();
-    if (chunks.isEmpty() || chunks.getLast().getCount() == OrderIndexChunk.CAPACITY) {
-      chunks = startChunk();
+    if (tail.chunks().isEmpty() || isLastChunkFull()) {
+      startChunk();
     }
-    chunks.getLast().addEntry(buyerHash, eventId);
+    tail.chunks().getLast().addEntry(buyerHash, eventId);
   }
 
-  private List<OrderIndexChunk> startChunk() {
-    int runCount = tail.runCount();
-    List<OrderIndexChunk> chunks = new ArrayList<>(tail.chunks());
-    if (chunks.size() * OrderIndexChunk.CAPACITY == OrderIndexRun.ENTRY_COUNT) {
-      store.addRun(new OrderIndexRun(runCount++, tail.chunks()));
-      chunks.clear();
+  private boolean isLastChunkFull() {
+    List<OrderIndexChunk> chunks = tail.chunks();
+    return !chunks.isEmpty() && chunks.getLast().getCount() == OrderIndexChunk.CAPACITY;
+  }
+
+  /** The result depends only on the tail, whose chunks must all be full, and on the limit. */
+  private boolean exceedsIdLimit() {
+    List<OrderIndexChunk> chunks = tail.chunks();
+    long maxIdBytes = (long) (ID_BYTES + Limits.MAX_EVENT_ID_LENGTH) * countTailEntries();
+    while (maxIdBytes > idLimitBytes
+        && countedIdBytes <= idLimitBytes
+        && countedChunkCount < chunks.size()) {
+      for (String eventId : chunks.get(countedChunkCount++).eventIds) {
+        countedIdBytes += countedIds.add(eventId) ? ID_BYTES + eventId.length() : 0;
+      }
     }
+    return countedIdBytes > idLimitBytes;
+  }
+
+  private void startChunk() {
+    if (countTailEntries() == OrderIndexRun.ENTRY_COUNT) {
+      finishRun();
+    }
+    List<OrderIndexChunk> chunks = new ArrayList<>(tail.chunks());
     chunks.add(new OrderIndexChunk());
-    tail = new Tail(tail.firstRun(), runCount, Collections.unmodifiableList(chunks));
-    return chunks;
+    tail = new Tail(tail.firstRun(), tail.runCount(), Collections.unmodifiableList(chunks));
+  }
+
+  private void finishRun() {
+    missingChunkCount +=
+        (OrderIndexRun.ENTRY_COUNT - countTailEntries()) / OrderIndexChunk.CAPACITY;
+    store.addRun(new OrderIndexRun(tail.runCount(), tail.chunks()));
+    tail = new Tail(tail.firstRun(), tail.runCount() + 1, List.of());
+    countedIds.clear();
+    countedChunkCount = 0;
+    countedIdBytes = 0;
   }
 
   private List<String> searchTail(Search search, Tail present, Progress progress) {

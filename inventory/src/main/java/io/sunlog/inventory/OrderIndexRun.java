@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,21 +144,19 @@ final class OrderIndexRun implements Snapshot {
 
   @SuppressWarnings("EnumOrdinal") // As in SnapshotPart.writePart.
   private byte[] encodeChunks() {
-    ByteBuffer run = ByteBuffer.allocate(BUCKETS_OFFSET + ENTRY_COUNT * Long.BYTES);
     int[] bucketStarts = countBuckets();
-    run.put((byte) SnapshotPart.ORDER_INDEX_RUN.ordinal()).putInt(2 * Integer.BYTES).putInt(number);
-    run.position(HEADER_BYTES);
-    for (int start : bucketStarts) {
-      run.putInt(BUCKETS_OFFSET + start * Long.BYTES);
-    }
-    Map<String, Integer> offsetsById = new HashMap<>();
-    ByteWriter ids = new ByteWriter();
-    Function<String, Integer> idWriter = id -> run.capacity() + writeId(id, ids);
-    long[] pairs = new long[ENTRY_COUNT];
+    long[] pairs = new long[bucketStarts[BUCKET_COUNT]];
     int[] nextSlots = bucketStarts.clone();
+    Map<String, Integer> offsetsById = new HashMap<>();
+    int idsEnd = BUCKETS_OFFSET + pairs.length * Long.BYTES;
     for (OrderIndexChunk chunk : chunks) {
       for (int slot = 0; slot < OrderIndexChunk.CAPACITY; slot++) {
-        int idOffset = offsetsById.computeIfAbsent(chunk.eventIds[slot], idWriter);
+        Integer idOffset = offsetsById.get(chunk.eventIds[slot]);
+        if (idOffset == null) {
+          idOffset = idsEnd;
+          offsetsById.put(chunk.eventIds[slot], idOffset);
+          idsEnd += 1 + chunk.eventIds[slot].length();
+        }
         long hash = chunk.buyerHashes[slot];
         pairs[nextSlots[getBucket(hash)]++] = getFingerprint(hash) << Integer.SIZE | idOffset;
       }
@@ -167,11 +164,18 @@ final class OrderIndexRun implements Snapshot {
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       Arrays.sort(pairs, bucketStarts[bucket], bucketStarts[bucket + 1]);
     }
-    run.asLongBuffer().put(pairs);
     // The padding lets a search read the longest id at any offset.
-    int length = run.capacity() + ids.getSize() + MAX_ID_BYTES;
-    run.putInt(HEADER_BYTES - Integer.BYTES, length);
-    return ByteBuffer.allocate(length).put(run.array()).put(ids.toByteArray()).array();
+    ByteBuffer run = ByteBuffer.allocate(idsEnd + MAX_ID_BYTES);
+    run.put((byte) SnapshotPart.ORDER_INDEX_RUN.ordinal()).putInt(2 * Integer.BYTES).putInt(number);
+    run.putInt(run.capacity());
+    for (int start : bucketStarts) {
+      run.putInt(BUCKETS_OFFSET + start * Long.BYTES);
+    }
+    run.asLongBuffer().put(pairs);
+    offsetsById.forEach(
+        (eventId, offset) ->
+            run.put(offset, (byte) eventId.length()).put(offset + 1, eventId.getBytes(US_ASCII)));
+    return run.array();
   }
 
   /** Returns the number of entries before each bucket, followed by the total. */
@@ -186,12 +190,6 @@ final class OrderIndexRun implements Snapshot {
       starts[bucket + 1] += starts[bucket];
     }
     return starts;
-  }
-
-  private static int writeId(String eventId, ByteWriter ids) {
-    int offset = ids.getSize();
-    ids.writeEncoded(new byte[] {(byte) eventId.length()}).writeEncoded(eventId.getBytes(US_ASCII));
-    return offset;
   }
 
   private static int getBucket(long buyerHash) {

@@ -15,9 +15,13 @@ final class SharedState {
     OrderIndex index = store.getOrderIndex();
     OrderBackfill backfill = store.getBackfill();
     ByteWriter writer = backfill.writeTo(new ByteWriter().writeNumber(index.getRunCount()));
-    // Both are 0 before inventory version 4, whose bytes do not change.
-    if (index.getFirstRun() > 0 || backfill.getRebuiltRun() > 0) {
+    // All three are 0 before inventory version 4, whose bytes do not change.
+    long missingChunkCount = index.getMissingChunkCount();
+    if (index.getFirstRun() > 0 || backfill.getRebuiltRun() > 0 || missingChunkCount > 0) {
       writer.writeNumber(index.getFirstRun()).writeNumber(backfill.getRebuiltRun());
+    }
+    if (missingChunkCount > 0) {
+      writer.writeNumber(missingChunkCount);
     }
     byte[] indexState = writer.toByteArray();
     List<MeasuredPart> parts = new ArrayList<>();
@@ -42,6 +46,9 @@ final class SharedState {
           boolean rebuilt = body.getPosition() < bytes.length;
           store.getOrderIndex().restoreRuns(rebuilt ? body.readInt() : 0, runCount);
           store.getBackfill().restoreRebuiltRun(rebuilt ? body.readInt() : 0);
+          store
+              .getOrderIndex()
+              .setMissingChunkCount(body.getPosition() < bytes.length ? body.readNumber() : 0);
         }
         case ORDER_INDEX_CHUNK -> store.getOrderIndex().restoreChunk(body);
         case GROUP -> store.getTotals().getGroups().restoreGroup(body);

@@ -5,11 +5,9 @@ import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,31 +19,39 @@ final class ColdWriteLimit {
   /** For each size class. The loads of this much of the inventory take up to 0.2 s. */
   private static final long MAX_PENDING_BYTES = 48 << 20;
 
+  /** Whether a write needs loads, and whether there is room for them. */
+  enum Admission {
+    RESIDENT,
+    COLD,
+    REFUSED
+  }
+
   /** The units of the writes that one channel has admitted since it last closed its batches. */
   final class Charge {
     private final List<String> units = new ArrayList<>();
-    private final Set<Long> admittedScopes = new HashSet<>();
+    private final Map<Long, Admission> admittedScopes = new HashMap<>();
 
-    /** Returns false if {@code command} needs loads for which there is no room now. */
-    boolean admitWrite(byte[] command, long scope) {
+    Admission admitWrite(byte[] command, long scope) {
       Pager pager = publishedPager;
-      if (pager == null
-          || pager.isFullyResident()
-          || pager.isScopeResident(scope)
-          || admittedScopes.contains(scope)) {
-        return true;
+      if (pager == null || pager.isFullyResident() || pager.isScopeResident(scope)) {
+        return Admission.RESIDENT;
+      }
+      Admission admission = admittedScopes.get(scope);
+      if (admission != null) {
+        return admission;
       }
       List<String> missing = pager.findCommandLoads(command);
       if (!missing.isEmpty()) {
         if (!tryAddUnits(missing, missing.stream().mapToLong(pager::getUnitBytes).toArray())) {
-          return false;
+          return Admission.REFUSED;
         }
         units.addAll(missing);
       }
+      admission = missing.isEmpty() ? Admission.RESIDENT : Admission.COLD;
       if (scope != StateMachine.GLOBAL_SCOPE) {
-        admittedScopes.add(scope);
+        admittedScopes.put(scope, admission);
       }
-      return true;
+      return admission;
     }
 
     /** Empties this charge, and returns the units to pass to {@link #releaseUnits} later. */

@@ -16,7 +16,7 @@ final class CommandCollector {
   /** Bounds the linear search for a route's batch. */
   private static final int MAX_OPEN_BATCH_COUNT = 16;
 
-  /** The route of the commands that wait for {@link BlockedGrants}. */
+  /** The route of the commands that wait for {@link BlockedGrants}, or may wait for loads. */
   private static final long BLOCKED_ROUTE = Long.MAX_VALUE;
 
   private static final class OpenBatch {
@@ -75,7 +75,11 @@ final class CommandCollector {
       batch.waiters.recordClosedBatch(commands.getOrigin().number());
       intake.loadMeter.recordWrites(commands);
       intake.scopeMeter.recordWrites(commands, scopeMachine);
-      sink.accept(new PendingCommandBatch(commands, batch.maxIssueIndex, batch.waiters));
+      PendingBatch pending = new PendingCommandBatch(commands, batch.maxIssueIndex, batch.waiters);
+      if (batch.route == BLOCKED_ROUTE) {
+        pending.markBlocked();
+      }
+      sink.accept(pending);
     }
     openBatches.clear();
   }

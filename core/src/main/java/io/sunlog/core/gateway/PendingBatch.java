@@ -75,7 +75,7 @@ public abstract sealed class PendingBatch implements ResultSink
     }
   }
 
-  /** Returns whether it has had to wait for one of the {@link BlockedGrants}. */
+  /** Returns whether it has had to wait for one of the {@link BlockedGrants}, or needs loads. */
   final boolean isBlocked() {
     return blocked;
   }

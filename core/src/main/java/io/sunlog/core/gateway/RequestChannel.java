@@ -112,9 +112,12 @@ public final class RequestChannel {
       recordRefusal(request instanceof Request.Write, refusal);
       return refusal;
     }
-    if (request instanceof Request.Write(Payload.ClientCommand command)
-        && !coldCharge.admitWrite(command.command(), scope)) {
-      return recordFailure(Outcome.Unknown.LIMITED);
+    if (request instanceof Request.Write(Payload.ClientCommand command)) {
+      ColdWriteLimit.Admission admission = coldCharge.admitWrite(command.command(), scope);
+      if (admission == ColdWriteLimit.Admission.REFUSED) {
+        return recordFailure(Outcome.Unknown.LIMITED);
+      }
+      blocked |= admission == ColdWriteLimit.Admission.COLD;
     }
     if (!tryCollectRequest(request, scope, blocked, listener, requestId)) {
       closeBatches();

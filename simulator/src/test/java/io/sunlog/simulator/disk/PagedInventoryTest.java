@@ -579,6 +579,38 @@ class PagedInventoryTest implements SnapshotReader {
     assertSameState();
   }
 
+  /** CRASH-640: the index kept the ids of up to 524,288 events in memory, also deleted ones. */
+  @Test
+  void orderIndexKeepsFewIdsInMemory() throws IOException {
+    startReplica(disk);
+    var oneSeat = new SeatSelection.BestAvailable(1, "", true);
+    List<String> keptIds = new ArrayList<>();
+    for (int number = 0; number < 16_000; number++) {
+      inventory.setMemoryBudget(16 << 20);
+      reference.setMemoryBudget(16 << 20);
+      String eventId = "%0128d".formatted(number);
+      applyCommand(new Command.CreateEvent(eventId, List.of(new Section("a", 1, 0)), 0, true));
+      applyCommand(new Command.CreateOrder(eventId, "b" + number % 2000, oneSeat, ""));
+      if (number % 2000 == 0) {
+        keptIds.add(eventId);
+      } else {
+        applyCommand(new Command.DeleteEvent(eventId, true));
+      }
+      if (number % 3000 == 2999) {
+        saveSnapshot();
+        restartReplica();
+      }
+    }
+
+    assertThat(listOrderedEvents("b0")).isEqualTo(keptIds);
+    assertThat(inventory.getDueCommands(0, Set.of())).as("steps of a rebuild").isEmpty();
+    saveSnapshot();
+    disk.losePower();
+    startReplica(createCountingFileSystem());
+    assertThat(readBytes).as("bytes that a start keeps").isLessThan(1 << 20);
+    assertSameState();
+  }
+
   private List<String> listOrderedEvents(String buyer) {
     byte[] query = QueryCodec.encodeQuery(new Query.ListBuyerOrders(buyer, "", 0, 10));
     var page = (Result.BuyerOrderPage) ResultCodec.decodeResult(inventory.executeQuery(query));

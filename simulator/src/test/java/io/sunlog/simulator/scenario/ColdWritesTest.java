@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
 import io.sunlog.simulator.cluster.Call;
+import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,32 @@ class ColdWritesTest extends Scenario {
     calls.forEach(this::awaitOk);
     assertThat(getEvents(ELECTION_WON)).isEmpty();
     assertThat(getEvents(HANDOFF_COMPLETED)).isEmpty();
+  }
+
+  /** The job's writes wait behind those of three other gateways, until they time out. */
+  @Test
+  void writesThatWaitForLoadsMakeTheirGatewayRefuseNoOthers() {
+    startWithLargeEvents(WRITE_COUNT);
+    ClientSession job = cluster.awaitSession(TOKYO_2);
+    getReplica(TOKYO_1).slowDisk(ofMillis(150), ofMillis(150));
+    for (int number = 0; number < 45; number++) {
+      submitWrite(SEOUL + number % 3, InventoryRequests.createOrder("e" + number, "ann", 0));
+    }
+    cluster.runFor(ofMillis(200));
+    startLoad(TOKYO_2);
+
+    List<Call> calls = new ArrayList<>();
+    for (int step = 0; step < 3; step++) {
+      for (int seat = 0; seat < 300; seat++) {
+        Request order = InventoryRequests.createOrder("e" + (45 + step), "ann", seat);
+        calls.add(cluster.submitRequest(TOKYO_2, job.assignSequence(order)));
+      }
+      cluster.runFor(ofMillis(300));
+    }
+    cluster.runFor(ofSeconds(6));
+
+    assertLoadSucceeded(ofSeconds(5));
+    assertThat(calls.getFirst().getResponse().getReason()).isEqualTo("timeout");
   }
 
   @Test

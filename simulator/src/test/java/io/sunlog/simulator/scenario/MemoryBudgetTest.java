@@ -174,6 +174,21 @@ class MemoryBudgetTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** CRASH-641: every snapshot stores the sessions, which only the heap limited. */
+  @Test
+  void smallestVolumeLimitsTheSessions() {
+    Arrays.fill(heapBytes, 5L << 30);
+    builder.setVolumeSizes(replica -> replica == SEOUL ? 640 << 20 : 1L << 40);
+
+    startCluster();
+
+    awaitStatus(
+        "a budget of 40 MiB for the sessions",
+        status ->
+            status.memory().budget() != null
+                && status.memory().budget().sessionBytes() == 40 << 20);
+  }
+
   private void resizeHeap(int replica, long newBytes, int limitingReplica) {
     heapBytes[replica] = newBytes;
     getReplica(replica).restartProcess();

@@ -47,8 +47,7 @@ public final class ReportedHeaps {
       next = next.stateBytes() < current.stateBytes() ? next : current;
       diskBytes = Math.min(diskBytes, current.diskBytes());
     }
-    next =
-        new Payload.MemoryBudget(next.replica(), next.stateBytes(), next.sessionBytes(), diskBytes);
+    next = HeapShares.addDiskBudget(next, diskBytes);
     return next.equals(current) ? null : next;
   }
 
