@@ -295,6 +295,8 @@ Bugs:
 - [CRASH-357: no peer stored the damaged event's version](crash-357-damaged-event-of-another-version.md)
 - [CRASH-480: a spill filled the volume](crash-480-spill-fills-the-volume.md)
 - [CRASH-481: snapshots replaced bytes faster than they copied](crash-481-copying-fell-behind.md)
+- [CRASH-640: the order index kept the ids of too many events](crash-640-order-index-ids.md)
+- [CRASH-641: the results kept for resends filled a small volume](crash-641-sessions-fill-the-volume.md)
 - [HANG-190: a write that a group limits loaded all of the group's events](hang-190-group-loads-all-events.md)
 - [HANG-364: a repair was saved only after a new entry](hang-364-repair-was-not-saved.md)
 - [HANG-365: a long load counts as a stalled disk](hang-365-load-counts-as-a-stall.md)

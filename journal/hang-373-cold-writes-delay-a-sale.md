@@ -37,6 +37,9 @@ That answers the first option above: the queue in order of arrival holds only co
 
 In the simulator, with loads of 45 ms, a sale behind 60 alternating writes took 2.8 s without the window, and takes under 2 s with it.
 
+That alone brought back HANG-367's mistake. Writes that waited at the leader until their timeout made their gateway seem overloaded, and it refused a sale's requests.
+A gateway now puts the writes that need loads into batches of their own, which count as blocked, like those of a grant. That also keeps a sale's transactions out of a job's batch, which the leader cannot split.
+
 **Costs.** A replica whose state is not all in memory tests each batch's scopes once more. Writes to events on disk are limited to 32 MiB of loads in each class for each commit, or 1,024 small events.
 The callers whose events do not fit together are as slow as before. What one write needs at once is [HANG-190](hang-190-group-loads-all-events.md).
 
