@@ -21,3 +21,5 @@ The same writes also gave the queue's age, counted as abandoned work, and made a
 **Cost.** While a grant is blocked, a gateway holds about 2,700 of its orders, and refuses the others. Otherwise a write costs one more volatile read.
 
 **Tests.** `BlockedGrantTest`.
+
+On nine processes, the tester's script had 0 of 2,991 requests refused, and 0 of 2,976 at 1,000 orders a second.

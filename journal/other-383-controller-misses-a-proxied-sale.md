@@ -17,7 +17,7 @@ Two things had to follow:
 
 **Cost.** One new message of protocol 5: in a partial partition, ten a second from each follower for each cut peer. The demand of a replica two hops from the leader stays unseen.
 
-**Test.** `ProxiedDemandTest.leaderMovesToASaleWhoseReplicasProxy`.
+**Test.** `ProxiedDemandTest.leaderMovesToASaleWhoseReplicasProxy`. On nine processes, the leader moved to London and then to Frankfurt within 20 s.
 
 ## The catalog
 

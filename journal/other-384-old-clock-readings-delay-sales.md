@@ -12,3 +12,5 @@ Leaving out old readings would let three of the four reachable clocks decide. Us
 **What remains.** If five replicas are down, or cut from all four others, the delay still grows. No rule ends that and keeps a wrong minority from opening a sale early. In one run the four have correct clocks. In another, all their oscillators and wall clocks are 0.1% fast, as they may be without a time server. They observe the same in both, so a sale that is on time in the first is early in the second. The brief promises progress only with seven.
 
 **Tests.** `ScheduledSaleTest.saleOpensOnTimeAfterTheLeaderHasBeenCutFromFivePeersForLong`. `MedianWallClockTest.timeIsNotLateAfterAMajorityHasBeenDownForAnHour` is expected to fail.
+
+On nine processes, the tester's sale opened 0 ms late after 400 s of the partition.
