@@ -112,6 +112,29 @@ class ScheduledSaleTest extends Scenario {
     assertThat(listScheduledWrites().size()).as("opened sales").isEqualTo(saleCount);
   }
 
+  /** Each event has 3.3 MB, a replica keeps 6 MiB, and a load takes 45 ms. */
+  @Test
+  void openingsOfEventsOnDiskAreAppendedOnceAndDelayNoSale() {
+    int saleCount = 60;
+    builder.setHeapSizes(_ -> 32 << 20).setVolumeSizes(_ -> 1L << 40);
+    startCluster();
+    long openingMillis = cluster.readMedianWallTimeMillis() + 4000;
+    for (int number = 0; number < saleCount; number++) {
+      Request.Builder request =
+          InventoryRequests.createEvent("sale-" + number, 10_000_000).toBuilder();
+      request.getCreateEventBuilder().setOpensAt(formatTime(openingMillis));
+      awaitOk(submitWrite(TOKYO_1, request.build()));
+    }
+    runUntilWallTime(openingMillis - 100);
+    getReplica(TOKYO_1).slowDisk(ofMillis(45), ofMillis(45));
+
+    startRecordLoad(TOKYO_1, ofMillis(100), 1);
+    cluster.runFor(ofSeconds(5));
+
+    assertLoadSucceeded(ofSeconds(1));
+    assertThat(listScheduledWrites()).hasSize(saleCount).containsOnly("OPEN_EVENT");
+  }
+
   @Test
   void saleOpensOnceAfterAnEvictionAndAFailoverAtItsTime() {
     startCluster();
