@@ -19,32 +19,38 @@ import io.sunlog.api.v1.Outcome;
 import io.sunlog.api.v1.Response;
 import io.sunlog.client.Endpoint;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
  * Sends the frames of a plain gRPC stub at a small part of its cost, so that one process can
  * overload a server: calls wait in order for one of 4,096 streams, and are reset at their deadline.
+ * After a GOAWAY frame, the calls that the server has not started move to the next connection.
  */
 final class FrameStub extends ByteToMessageDecoder {
   private record Call(long deadlineNanos, Consumer<Boolean> callback, ByteBuf response) {}
 
   private static final int MAX_STREAM_COUNT = 4096;
 
-  private final Queue<Call> waitingCalls = new ConcurrentLinkedQueue<>();
+  private final Deque<Call> waitingCalls;
   private final LinkedHashMap<Integer, Call> callsByStream = new LinkedHashMap<>();
   private final DefaultHttp2HeadersEncoder headersEncoder = new DefaultHttp2HeadersEncoder();
   private final Http2Headers headers;
   private final Duration timeout;
   private final byte[] message;
   private final Channel channel;
+  private final Future<?> timer;
+  private volatile boolean goAwayReceived;
   private int streamId = -1;
 
-  FrameStub(String address, Duration timeout, byte[] message) {
+  /** {@code previous} is null for a stub's first connection. */
+  FrameStub(String address, Duration timeout, byte[] message, FrameStub previous) {
+    waitingCalls = previous == null ? new ConcurrentLinkedDeque<>() : previous.waitingCalls;
     this.timeout = timeout;
     this.message = message;
     headers =
@@ -57,10 +63,13 @@ final class FrameStub extends ByteToMessageDecoder {
             .add("te", "trailers")
             .add("grpc-timeout", timeout.toMillis() + "m");
     Endpoint endpoint = Endpoint.parseAddress(address);
-    EventLoop loop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()).next();
+    EventLoop loop =
+        previous == null
+            ? new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()).next()
+            : previous.channel.eventLoop();
     var bootstrap = new Bootstrap().group(loop).channel(EpollSocketChannel.class).handler(this);
     channel = bootstrap.connect(endpoint.host(), endpoint.port()).syncUninterruptibly().channel();
-    loop.scheduleWithFixedDelay(this::sendFrames, 1, 1, TimeUnit.MILLISECONDS);
+    timer = loop.scheduleWithFixedDelay(this::sendFrames, 1, 1, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -77,7 +86,7 @@ final class FrameStub extends ByteToMessageDecoder {
   }
 
   boolean isOpen() {
-    return channel.isOpen();
+    return channel.isOpen() && !goAwayReceived;
   }
 
   void sendRead(long number, Consumer<Boolean> callback) {
@@ -94,7 +103,7 @@ final class FrameStub extends ByteToMessageDecoder {
           .writeInt((int) Http2Error.CANCEL.code());
       expired.getValue().callback().accept(false);
     }
-    for (Call call = waitingCalls.peek(); call != null; call = waitingCalls.peek()) {
+    for (Call call = waitingCalls.peek(); call != null && isOpen(); call = waitingCalls.peek()) {
       if (nowNanos - call.deadlineNanos() >= 0) {
         waitingCalls.remove().callback().accept(false);
       } else if (callsByStream.size() < MAX_STREAM_COUNT && channel.isWritable()) {
@@ -104,6 +113,10 @@ final class FrameStub extends ByteToMessageDecoder {
       }
     }
     channel.writeAndFlush(output);
+    if (!isOpen() && callsByStream.isEmpty()) {
+      timer.cancel(false);
+      channel.close();
+    }
   }
 
   private void startCall(Call call, ByteBuf output) {
@@ -143,6 +156,12 @@ final class FrameStub extends ByteToMessageDecoder {
                 response.isReadable(5)
                     && Response.parseFrom(response.skipBytes(5).nioBuffer()).getOutcome()
                         != Outcome.OUTCOME_UNKNOWN);
+      } else if (type == Http2FrameTypes.GO_AWAY) {
+        int lastStreamId = payload.readInt();
+        while (!callsByStream.isEmpty() && callsByStream.lastEntry().getKey() > lastStreamId) {
+          waitingCalls.addFirst(callsByStream.pollLastEntry().getValue());
+        }
+        goAwayReceived = true;
       } else if (type == Http2FrameTypes.SETTINGS && !flags.ack()) {
         context.writeAndFlush(writeHeader(context.alloc().ioBuffer(), 0, type, flags.ack(true), 0));
       }

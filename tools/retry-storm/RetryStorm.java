@@ -106,10 +106,10 @@ public final class RetryStorm {
 
   /** Reconnects as a stub does. */
   private static Sender createFrameSender(String endpoint, Duration deadline) {
-    FrameStub[] stub = {new FrameStub(endpoint, deadline, READ.toByteArray())};
+    FrameStub[] stub = {new FrameStub(endpoint, deadline, READ.toByteArray(), null)};
     return (number, callback) -> {
       if (!stub[0].isOpen()) {
-        stub[0] = new FrameStub(endpoint, deadline, READ.toByteArray());
+        stub[0] = new FrameStub(endpoint, deadline, READ.toByteArray(), stub[0]);
       }
       stub[0].sendRead(number, callback);
     };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.GetSeatRequest;
 import io.sunlog.api.v1.SunlogGrpc;
+import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.Timeouts;
 import java.nio.file.Path;
@@ -58,6 +59,42 @@ class ExpiredUnaryCallTest {
     client.exchangeSettings();
 
     assertThat(takeQuery()).contains("retry");
+  }
+
+  /** HANG-170: decoding the backlogs of a storm took seconds, in which every new call expired. */
+  @Test
+  void longCancelledBacklogIsDroppedAndTheStartedCallIsAnswered() throws Exception {
+    int startedId = client.startCall(SunlogGrpc.getGetSeatMethod());
+    client.sendLastMessage(startedId, createRead("started"));
+    ManualNode.Submission started = fixture.node.submissions.take();
+
+    sendLongCancelledBacklog();
+    client.sendLastMessage(client.startCall(SunlogGrpc.getGetSeatMethod()), createRead("later"));
+    client.exchangeSettingsUntilGoAway();
+
+    assertThat(client.getGoAwayStreamId()).isEqualTo(startedId);
+    started.callback().accept(new Outcome.NotEnabled("version 2"));
+    assertThat(client.readAnsweredStreamId()).isEqualTo(startedId);
+    assertThat(fixture.node.submissions).isEmpty();
+  }
+
+  @Test
+  void connectionWithAStreamingCallKeepsItsInput() throws Exception {
+    client.startCall(SunlogGrpc.getExecuteMethod());
+
+    sendLongCancelledBacklog();
+    client.sendLastMessage(client.startCall(SunlogGrpc.getGetSeatMethod()), createRead("later"));
+    client.exchangeSettings();
+
+    assertThat(takeQuery()).contains("later");
+  }
+
+  /** These calls have no message, so none starts wherever the server's reads end. */
+  private void sendLongCancelledBacklog() throws Exception {
+    client.startBuffering();
+    for (int count = 0; count < 3 * client.getMaxStreamCount(); count++) {
+      client.cancelCall(client.startCall(SunlogGrpc.getGetSeatMethod()));
+    }
   }
 
   /** A client's probe waits behind its upload, so both become complete in the same read. */

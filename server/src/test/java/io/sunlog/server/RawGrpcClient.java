@@ -24,6 +24,7 @@ final class RawGrpcClient {
   private int lastStreamId = -1;
   private boolean buffering;
   private int maxStreamCount;
+  private Integer goAwayStreamId;
 
   RawGrpcClient(Socket socket) throws IOException {
     this.socket = socket;
@@ -94,6 +95,15 @@ final class RawGrpcClient {
 
   /** Returns once the server has processed all earlier frames, or throws if it has closed. */
   void exchangeSettings() throws IOException {
+    exchangeSettings(false);
+  }
+
+  /** As {@link #exchangeSettings()}, but a GOAWAY frame also ends the wait. */
+  void exchangeSettingsUntilGoAway() throws IOException {
+    exchangeSettings(true);
+  }
+
+  private void exchangeSettings(boolean endsAtGoAway) throws IOException {
     buffering = false;
     sendFrame(Http2FrameTypes.SETTINGS, new Http2Flags(), 0, new byte[0]);
     var input = new DataInputStream(socket.getInputStream());
@@ -104,6 +114,10 @@ final class RawGrpcClient {
       flags = new Http2Flags(input.readByte());
       input.skipNBytes(Integer.BYTES);
       ByteBuf payload = Unpooled.wrappedBuffer(input.readNBytes(lengthAndType >>> Byte.SIZE));
+      if (endsAtGoAway && (byte) lengthAndType == Http2FrameTypes.GO_AWAY) {
+        goAwayStreamId = payload.readInt();
+        return;
+      }
       while ((byte) lengthAndType == Http2FrameTypes.SETTINGS && payload.isReadable()) {
         char setting = payload.readChar();
         int value = payload.readInt();
@@ -112,6 +126,25 @@ final class RawGrpcClient {
         }
       }
     } while ((byte) lengthAndType != Http2FrameTypes.SETTINGS || !flags.ack());
+  }
+
+  /** Returns the last stream id of the server's GOAWAY frame, or null if none has been read. */
+  Integer getGoAwayStreamId() {
+    return goAwayStreamId;
+  }
+
+  /** Returns the stream id of the next DATA frame. */
+  int readAnsweredStreamId() throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    while (true) {
+      int lengthAndType = input.readInt();
+      input.skipNBytes(1);
+      int streamId = input.readInt();
+      input.skipNBytes(lengthAndType >>> Byte.SIZE);
+      if ((byte) lengthAndType == Http2FrameTypes.DATA) {
+        return streamId;
+      }
+    }
   }
 
   private void sendFrame(byte type, Http2Flags flags, int streamId, byte[] payload)

@@ -45,13 +45,14 @@ class RetryStormTest {
 
   /**
    * Time is counted in round trips, in each of which the stub opens as many streams as the replica
-   * allows. It sends its oldest calls first, and cancels those that expire before an answer.
+   * allows. It sends its oldest calls first, and cancels those that expire before an answer. A
+   * GOAWAY frame makes it reconnect, and costs it no time.
    */
   @Test
   @ExpectedToFail(value = "HANG-170", withExceptions = AssertionError.class)
   void stubAtThreeTimesTheCapacityGetsMostOfTheCapacity() throws Exception {
-    fixture = new AdapterFixture(TestConfigurations.createCluster(directory, 1).getFirst(), 3);
-    var client = new RawGrpcClient(fixture.connectSocket(fixture.configuration.grpcAddress()));
+    fixture = new AdapterFixture(TestConfigurations.createCluster(directory, 1).getFirst(), 100);
+    RawGrpcClient client = connectGrpc();
     byte[] read = GetSeatRequest.newBuilder().setEventId("gala").build().toByteArray();
     Queue<Integer> deadlineRounds = new ArrayDeque<>();
     int timelyCallCount = 0;
@@ -75,14 +76,15 @@ class RetryStormTest {
           timelyStreamIds.add(streamId);
         }
       }
-      client.exchangeSettings();
       timelyCallCount = timelyStreamIds.size();
       // The cancellation stands for the answer, which the raw client's window would not admit.
-      client.startBuffering();
       for (int streamId : timelyStreamIds) {
         client.cancelCall(streamId);
       }
-      client.exchangeSettings();
+      client.exchangeSettingsUntilGoAway();
+      if (client.getGoAwayStreamId() != null) {
+        client = connectGrpc();
+      }
     }
 
     assertThat(timelyCallCount)
@@ -91,7 +93,6 @@ class RetryStormTest {
   }
 
   @Test
-  @ExpectedToFail(value = "HANG-171", withExceptions = AssertionError.class)
   void connectionsThatTimedOutInTheAcceptQueueCostNoHandshake() throws Exception {
     ServerConfiguration plain = TestConfigurations.createCluster(directory, 1).getFirst();
     Instant expiry = Instant.now().plus(Duration.ofDays(1));
@@ -113,6 +114,10 @@ class RetryStormTest {
     }
 
     assertThat(sockets.stream().filter(RetryStormTest::readServerHello).count()).isZero();
+  }
+
+  private RawGrpcClient connectGrpc() throws Exception {
+    return new RawGrpcClient(fixture.connectSocket(fixture.configuration.grpcAddress()));
   }
 
   private static byte[] createClientHello() throws Exception {

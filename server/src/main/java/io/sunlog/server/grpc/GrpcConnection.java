@@ -43,6 +43,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
   private final Http2Connection.PropertyKey unaryKey;
   private final UnaryCalls unaryCalls;
   private final IncompleteCalls incompleteCalls;
+  private final CancelledBacklog backlog;
 
   /** The input of the call that is starting. The server's direct executor starts it at once. */
   private @Nullable CallInput startingInput;
@@ -53,6 +54,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     this.client = client;
     streams = handler.connection();
     this.unaryCalls = unaryCalls;
+    backlog = unaryCalls.getBacklog();
     inputKey = streams.newKey();
     unaryKey = streams.newKey();
     incompleteCalls = new IncompleteCalls(this::failCall, client.getAccount()::getTimeNanos);
@@ -64,6 +66,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
             CallInput input = stream.getProperty(inputKey);
             if (input != null) {
               input.releaseMemory();
+              backlog.addStreamingCalls(-1);
             }
             UnaryCall call = stream.getProperty(unaryKey);
             if (call != null) {
@@ -74,9 +77,11 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
     handler.decoder().frameListener(this);
     client.meterDecoder(handler);
     Channel channel = client.getChannel();
+    String handlerName = channel.pipeline().context(handler).name();
     channel
         .pipeline()
-        .addBefore(channel.pipeline().context(handler).name(), null, new FlushFilter());
+        .addBefore(handlerName, null, new FlushFilter())
+        .addBefore(handlerName, null, backlog);
     channel.config().setAllocator(new FrameAllocator(channel.alloc()));
     channel
         .pipeline()
@@ -149,6 +154,8 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
               headers,
               () -> streams.local().flowController().unconsumedBytes(stream));
       stream.setProperty(inputKey, startingInput);
+      backlog.addStreamingCalls(1);
+      backlog.recordStart(streamId);
     }
     try {
       super.onHeadersRead(
@@ -201,6 +208,16 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
       input.updateCharge();
       incompleteCalls.updateStream(stream, input.awaitsRequest());
     }
+  }
+
+  @Override
+  public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode)
+      throws Http2Exception {
+    UnaryCall call = streams.stream(streamId).getProperty(unaryKey);
+    if (call != null && call.awaitsStart()) {
+      backlog.recordCancellation();
+    }
+    super.onRstStreamRead(context, streamId, errorCode);
   }
 
   private void failCall(Http2Stream stream, Status status) {

@@ -85,7 +85,7 @@ public final class GrpcServer implements AutoCloseable {
     addService(builder, health.getHealthService());
     SslContext sslContext = security.createSslContext(GrpcSslContexts::configure);
     if (sslContext != null) {
-      builder.sslContext(sslContext);
+      builder.sslContext(sslContext).channelFactory(network::createTlsServerChannel);
     }
     addReflection(builder);
     server = builder.build().start();

@@ -80,6 +80,10 @@ final class UnaryCall implements ResponseSink {
     return input != null && !messageReceived;
   }
 
+  boolean awaitsStart() {
+    return input != null;
+  }
+
   /** Returns the {@link System#nanoTime} of the message's last frame: an upload is no backlog. */
   long getArrivalNanos() {
     return arrivalNanos;
@@ -101,9 +105,11 @@ final class UnaryCall implements ResponseSink {
 
   /** Parses the received message and starts its request, unless the caller has left. */
   void executeRequest() {
-    if (isClosed()) {
+    Http2Stream openStream = stream;
+    if (openStream == null) {
       return;
     }
+    connection.getBacklog().recordStart(openStream.id());
     if (deadlineNanos.isPresent() && System.nanoTime() - deadlineNanos.getAsLong() >= 0) {
       failCall(Status.DEADLINE_EXCEEDED.withDescription("the call expired before it started"));
       return;

@@ -58,6 +58,7 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
   private final Authenticator authenticator;
   private final Http2ConnectionHandler handler;
   private final ChannelHandlerContext handlerContext;
+  private final CancelledBacklog backlog;
   private final CoalescedTask flushTask;
   private final CoalescedTask sliceTask;
   private final ArrayDeque<UnaryCall> waitingCalls = new ArrayDeque<>(2);
@@ -75,11 +76,16 @@ final class UnaryCalls extends ChannelInboundHandlerAdapter {
     this.client = client;
     this.handler = handler;
     handlerContext = client.getChannel().pipeline().context(handler);
+    backlog = new CancelledBacklog(handler, client.getAccount());
     flushTask = new CoalescedTask(handlerContext.executor(), () -> handler.flush(handlerContext));
     sliceTask =
         new CoalescedTask(
             client.getThrottle().wrapExecutor(network.getCurrentAfterPollExecutor()),
             this::executeCalls);
+  }
+
+  CancelledBacklog getBacklog() {
+    return backlog;
   }
 
   /** Returns the call on {@code stream}, or null if it has failed with a status. */

@@ -38,7 +38,8 @@ public final class HttpServer implements AutoCloseable {
             new BrowserGuard(address, security.corsOrigins()),
             new Cors(security.corsOrigins()));
     Map<String, HttpResource> allResources = OpenApiDocument.addResource(resources);
-    io.netty.channel.ChannelFactory<ServerChannel> channelFactory = network::createServerChannel;
+    io.netty.channel.ChannelFactory<ServerChannel> channelFactory =
+        sslContext == null ? network::createServerChannel : network::createTlsServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()
             .group(network.getEventLoops())

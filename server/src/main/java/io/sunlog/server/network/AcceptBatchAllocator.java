@@ -12,8 +12,12 @@ final class AcceptBatchAllocator extends DefaultMaxMessagesRecvByteBufAllocator 
   /** Allows 8,000 connections a second at the longest interval, and bounds a poll's handshakes. */
   static final int MAX_ACCEPTS_PER_POLL = 64;
 
-  AcceptBatchAllocator() {
+  private final UncheckedBooleanSupplier canAcceptMore;
+
+  /** A batch ends early once {@code canAcceptMore} is false. */
+  AcceptBatchAllocator(UncheckedBooleanSupplier canAcceptMore) {
     super(MAX_ACCEPTS_PER_POLL);
+    this.canAcceptMore = canAcceptMore;
   }
 
   @Override
@@ -26,7 +30,7 @@ final class AcceptBatchAllocator extends DefaultMaxMessagesRecvByteBufAllocator 
 
       @Override
       public boolean continueReading(UncheckedBooleanSupplier hasMoreInput) {
-        return super.continueReading(UncheckedBooleanSupplier.TRUE_SUPPLIER);
+        return super.continueReading(canAcceptMore);
       }
     };
   }

@@ -119,12 +119,16 @@ public final class ClientConnection extends ChannelDuplexHandler {
       input.release();
       return;
     }
-    anonymousRequestCount = 0;
-    account.recordProgress(input.readableBytes());
     if (!inputReceived) {
       inputReceived = true;
       attachTlsMeter();
+      if (tlsMeter != null) {
+        deferHandshake(input);
+        return;
+      }
     }
+    anonymousRequestCount = 0;
+    account.recordProgress(input.readableBytes());
     TlsMeter meter = tlsMeter;
     if (meter != null) {
       meter.recordInput(input);
@@ -189,6 +193,15 @@ public final class ClientConnection extends ChannelDuplexHandler {
       channel.closeFuture().addListener(_ -> meter.updateCharge());
       tlsMeter = meter;
     }
+  }
+
+  /** {@code input} returns to this handler when the handshake's turn has come. */
+  private void deferHandshake(ByteBuf input) {
+    HandshakeQueue queue = ((ClientLoop) channel.eventLoop()).getHandshakeQueue();
+    channel
+        .pipeline()
+        .addFirst(new DeferredHandshake(channel, account, queue))
+        .fireChannelRead(input);
   }
 
   /** A client cannot present its token before the handshake has ended. */

@@ -47,6 +47,8 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
   private volatile long pollNanos = System.nanoTime();
   private volatile long intervalNanos;
   private final List<Runnable> afterPollTasks = new ArrayList<>();
+  private final HandshakeQueue handshakeQueue =
+      new HandshakeQueue(this::executeAfterPoll, System::nanoTime);
   private long requestNanos;
   private long turnStartNanos;
   private long tasksStartNanos = System.nanoTime();
@@ -72,6 +74,10 @@ final class ClientLoop extends SingleThreadIoEventLoop implements MigratableEven
 
   PollPacer.LoopCounter getCounter() {
     return counter;
+  }
+
+  HandshakeQueue getHandshakeQueue() {
+    return handshakeQueue;
   }
 
   /** See {@link ClientNetwork#getCurrentInputExecutor}. */

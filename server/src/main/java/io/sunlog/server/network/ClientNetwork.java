@@ -28,6 +28,7 @@ public final class ClientNetwork implements AutoCloseable {
 
   private static final int DEFAULT_EVENT_LOOPS = 4;
 
+  private final PollPacer pacer;
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter limiter;
   private final int maxConnections;
@@ -56,7 +57,7 @@ public final class ClientNetwork implements AutoCloseable {
             ? EpollIoHandler.newFactory(
                 ClientLoop.MAX_EVENTS_PER_POLL, DefaultSelectStrategyFactory.INSTANCE)
             : NioIoHandler.newFactory();
-    PollPacer pacer = new PollPacer(System.nanoTime(), clusterIntervalNanos);
+    pacer = new PollPacer(System.nanoTime(), clusterIntervalNanos);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("sunlog-client-io", true), handlers) {
@@ -95,6 +96,11 @@ public final class ClientNetwork implements AutoCloseable {
    */
   public Executor getCurrentAfterPollExecutor() {
     return ((ClientLoop) getCurrentEventLoop())::executeAfterPoll;
+  }
+
+  /** Returns whether requests arrive and overlap, as in a sale. Any thread may call it. */
+  public boolean hasRequestLoad() {
+    return pacer.getIntervalNanos(System.nanoTime()) > 0;
   }
 
   public int getMaxConnections() {
@@ -138,11 +144,22 @@ public final class ClientNetwork implements AutoCloseable {
     ServerChannel channel;
     if (Epoll.isAvailable()) {
       channel = new EpollServerSocketChannel();
-      channel.config().setRecvByteBufAllocator(new AcceptBatchAllocator());
+      channel.config().setRecvByteBufAllocator(new AcceptBatchAllocator(() -> true));
     } else {
       channel = new NioServerSocketChannel();
     }
     channel.pipeline().addLast(limiter);
+    return channel;
+  }
+
+  /** As {@link #createServerChannel}, for connections that start with a TLS handshake. */
+  public ServerChannel createTlsServerChannel() {
+    ServerChannel channel = createServerChannel();
+    if (channel instanceof EpollServerSocketChannel listener) {
+      TlsAcceptFilter filter = new TlsAcceptFilter(listener);
+      listener.config().setRecvByteBufAllocator(new AcceptBatchAllocator(filter::canAcceptMore));
+      listener.pipeline().addFirst(filter);
+    }
     return channel;
   }
 
