@@ -5,10 +5,15 @@ import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Writes the streams of one event loop in slices of a few hundred microseconds. The loop polls its
  * sockets between them, so a request never waits for a whole fan-out. See journal/seat-stream.md.
+ *
+ * <p>Beside a load of requests, the slices take only a share of the loop's time. A stream that
+ * waits for its turn loses nothing, but a request would lose its outcome. See
+ * journal/hang-378-watchers-delay-the-sale.md.
  */
 final class DeliveryLoop {
   /** Work is measured in bytes. A write to a socket costs as much as copying this many. */
@@ -20,10 +25,20 @@ final class DeliveryLoop {
   /** A step runs up to this early, so that one wake-up of the loop serves several. */
   private static final long MAX_ADVANCE_NANOS = 2_000_000;
 
+  /** Elapsed time counts, so the streams also yield when other threads take the loop's core. */
+  private static final int TIME_SHARE_DIVISOR = 4;
+
+  /** Bounds the wait after a slice during which the process was paused. */
+  private static final long MAX_CHARGE_NANOS = 100_000_000;
+
   private final EventExecutor eventLoop;
   private final Executor afterPollExecutor;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+  private final BooleanSupplier requestLoad;
   private boolean scheduled;
+
+  /** From this time on, the earlier slices are within their share. */
+  private long nextSliceNanos;
 
   /** Tasks take turns, so a small event's watchers do not wait for those of a large one. */
   abstract static class Task {
@@ -40,7 +55,9 @@ final class DeliveryLoop {
     }
   }
 
-  DeliveryLoop(EventExecutor eventLoop, Executor afterPollExecutor) {
+  DeliveryLoop(EventExecutor eventLoop, Executor afterPollExecutor, BooleanSupplier requestLoad) {
+    this.requestLoad = requestLoad;
+    nextSliceNanos = eventLoop.ticker().nanoTime();
     this.eventLoop = eventLoop;
     this.afterPollExecutor = afterPollExecutor;
   }
@@ -75,12 +92,22 @@ final class DeliveryLoop {
   private void addDueTask(Task task) {
     tasks.addLast(task);
     if (!scheduled) {
-      scheduled = true;
-      executeAction(this::runSlice);
+      scheduleSlice(this::executeAction);
+    }
+  }
+
+  private void scheduleSlice(Executor executorIfDue) {
+    scheduled = true;
+    long delayNanos = nextSliceNanos - getTimeNanos();
+    if (delayNanos <= MAX_ADVANCE_NANOS) {
+      executorIfDue.execute(this::runSlice);
+    } else if (!eventLoop.isShuttingDown()) {
+      var _ = eventLoop.schedule(this::runSlice, delayNanos, TimeUnit.NANOSECONDS);
     }
   }
 
   private void runSlice() {
+    long startNanos = getTimeNanos();
     for (int workBytes = 0; workBytes < SLICE_BYTES && !tasks.isEmpty(); ) {
       Task task = tasks.removeFirst();
       task.queued = false;
@@ -90,9 +117,15 @@ final class DeliveryLoop {
         queueTask(task);
       }
     }
-    scheduled = !tasks.isEmpty();
-    if (scheduled) {
-      afterPollExecutor.execute(this::runSlice);
+    if (requestLoad.getAsBoolean()) {
+      nextSliceNanos =
+          startNanos
+              + Math.max(0, nextSliceNanos - startNanos)
+              + Math.min(TIME_SHARE_DIVISOR * (getTimeNanos() - startNanos), MAX_CHARGE_NANOS);
+    }
+    scheduled = false;
+    if (!tasks.isEmpty()) {
+      scheduleSlice(afterPollExecutor);
     }
   }
 }

@@ -190,7 +190,10 @@ public final class StreamHub {
         loops.computeIfAbsent(
             network.getCurrentEventLoop(),
             eventLoop ->
-                new DeliveryLoop((EventExecutor) eventLoop, network.getCurrentAfterPollExecutor()));
+                new DeliveryLoop(
+                    (EventExecutor) eventLoop,
+                    network.getCurrentAfterPollExecutor(),
+                    network::hasRequestLoad));
     return new Follower.Context(
         output, caller, loop, requestedBarrierNumber, () -> leaveTopic(key, topic));
   }

@@ -1,5 +1,6 @@
 package io.sunlog.server.stream;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,9 +21,12 @@ class FollowerGroupTest implements StreamOutput {
   private static final int PUBLICATION_MILLIS =
       ROTATION_MILLIS / FollowerGroup.PUBLICATIONS_PER_ROTATION;
 
+  private boolean hasRequestLoad;
+  private long updateCostMicros;
   private final MockTicker ticker = Ticker.newMockTicker();
   private final EmbeddedChannel channel = EmbeddedChannel.builder().ticker(ticker).build();
-  private final DeliveryLoop loop = new DeliveryLoop(channel.eventLoop(), channel.eventLoop());
+  private final DeliveryLoop loop =
+      new DeliveryLoop(channel.eventLoop(), channel.eventLoop(), () -> hasRequestLoad);
   private final FollowerGroup group = new FollowerGroup(loop);
   private final List<Integer> servedIndexes = new ArrayList<>();
 
@@ -70,6 +74,36 @@ class FollowerGroupTest implements StreamOutput {
     assertThat(servedIndexes).hasSizeBetween(1000, 1030);
   }
 
+  /** HANG-378: these followers need twice the loop's time to be served in each rotation. */
+  @Test
+  void followersTakeOnlyAShareOfTheTimeBesideRequestsAndAreAllServed() {
+    addFollowers(16_000);
+    updateCostMicros = 50;
+    hasRequestLoad = true;
+
+    runRotations(3000, Integer.MAX_VALUE);
+
+    assertThat(computeDeliveryShare()).isBetween(0.2, 0.26);
+    assertThat(servedIndexes)
+        .startsWith(IntStream.range(0, 16_000).boxed().toArray(Integer[]::new));
+  }
+
+  @Test
+  void followersMayTakeMostOfTheTimeWithoutRequests() {
+    addFollowers(16_000);
+    updateCostMicros = 50;
+
+    runRotations(1000, Integer.MAX_VALUE);
+
+    assertThat(computeDeliveryShare()).isGreaterThan(0.8);
+  }
+
+  private double computeDeliveryShare() {
+    return (double) MICROSECONDS.toNanos(updateCostMicros)
+        * servedIndexes.size()
+        / ticker.nanoTime();
+  }
+
   /** Returns the number of followers served in each millisecond. */
   private List<Integer> runRotations(int durationMillis, int publicationCount) {
     List<Integer> counts = new ArrayList<>();
@@ -96,6 +130,7 @@ class FollowerGroupTest implements StreamOutput {
             @Override
             int sendUpdates() {
               servedIndexes.add(index);
+              ticker.advance(updateCostMicros, MICROSECONDS);
               return 1;
             }
           });

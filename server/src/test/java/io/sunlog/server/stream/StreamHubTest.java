@@ -68,6 +68,7 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
     final MemoryAccount account = memory.openAccount(() -> true, () -> {});
     final List<Response> responses = new CopyOnWriteArrayList<>();
     final SeatStates seats = new SeatStates();
+    final AtomicInteger stepCount = new AtomicInteger();
     volatile boolean writable = true;
     volatile Response failure;
     Runnable closeListener;
@@ -89,6 +90,7 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
 
     @Override
     public boolean isWritable() {
+      stepCount.incrementAndGet();
       return writable;
     }
 
@@ -295,6 +297,24 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
 
   @Override
   public void recordTimeout() {}
+
+  /** HANG-378: unsent updates could fill the memory, and then requests were refused or closed. */
+  @Test
+  void watchersWaitWhileTheRemainingMemoryIsNeededForRequests() {
+    Output output = watchSeats("");
+    loadEvent();
+    waitUntil(() -> output.getIndex() == 10);
+    var charge = memory.openAccount(() -> true, () -> {}).createProcessingCharge();
+    charge.setBytes(memory.getLimitBytes() / 16 * 11);
+
+    seatListeners.getFirst().applyChanges(createChanges(11, 1, SeatState.SEAT_STATE_HELD), 11);
+    int stepCount = output.stepCount.get();
+    waitUntil(() -> output.stepCount.get() > stepCount + 1 || output.getIndex() == 11);
+    assertThat(output.getIndex()).isEqualTo(10);
+
+    charge.setBytes(0);
+    waitUntil(() -> output.getIndex() == 11);
+  }
 
   private Output watchSeats(String resumeToken) {
     return startWatcher(resumeToken, new Output());
