@@ -131,6 +131,7 @@ Bugs:
 - [HANG-446: a leader that could not replicate got a second turn](hang-446-resigned-leader-gets-a-second-turn.md)
 - [HANG-261: a needless tail shared a follower's link with the leader's appends](hang-261-tail-shares-the-link-with-appends.md)
 - [HANG-600: a leader did not count a voter that only it was far from](hang-600-excluded-voter-is-not-counted.md)
+- [HANG-601: a leader in a crash loop won after each restart, without end](hang-601-crashing-leader-wins-again.md)
 - [HANG-260: probes and resent backlogs kept slow links full](hang-260-probes-and-backlogs-fill-slow-links.md)
 - [HANG-263: after a late election, a gateway sent its oldest writes first](hang-263-backlog-goes-oldest-first.md)
 

@@ -50,3 +50,5 @@ Starting the vote during the wait was rejected by reading: a replica that is sti
 To end a promise early they must add up to 3.5 s within one second. Ten jumps on two machines could do that before, and still can. It takes at least three peers, so a cluster of up to five with only `e` running keeps the old rule.
 
 **What remains.** A heartbeat interval of over 1 s counts as a loss of contact, and each step still costs a stall. So stalls of all seven from about 0.5 s on still exceed the 10 s after a restart of all. That is now part of HANG-26's row.
+
+**A mistake in this fix.** In campaign seed 602030318, two restarted voters had just fetched the same entry. Each ranked itself first, skipped its pre-vote, and they split the term. Only a candidate whose log is unchanged since its start now skips it.

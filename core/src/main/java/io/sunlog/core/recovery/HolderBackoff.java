@@ -8,6 +8,7 @@ import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.durable.LogView;
+import io.sunlog.core.state.durable.MetadataView;
 import io.sunlog.core.state.peer.PeerView;
 
 /**
@@ -41,6 +42,12 @@ final class HolderBackoff {
     this.local = local;
     sinceProgress = context.createStopwatch();
     sinceResignation = context.createStopwatch();
+    MetadataView metadata = local.metadata();
+    long lastTerm = local.log().getLastPosition().term();
+    if (metadata.hasOwnTail() && lastTerm > metadata.getWitnessedCommit().term()) {
+      // A leader that crashes before its first commit would otherwise win after each restart.
+      recordResignation();
+    }
   }
 
   void recordResignation() {

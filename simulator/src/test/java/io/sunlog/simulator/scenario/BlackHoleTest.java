@@ -98,6 +98,26 @@ class BlackHoleTest extends CrashedHoldersScenario {
     healAndCheckHistory();
   }
 
+  /** Its first entry is on no other disk, so it has the best log at each start. */
+  @Test
+  void leaderThatCrashesBeforeItsFirstCommitDoesNotWinAfterEachRestart() {
+    startCluster();
+    dropMessages(Loss.DATA_AND_BULK_LANES, TOKYO_2);
+    cluster.addEventListener(
+        event -> {
+          if (event.kind() == ELECTION_WON && event.replica() == TOKYO_2) {
+            cluster.scheduleAction(ofMillis(200), getReplica(TOKYO_2)::restartProcess);
+          }
+        });
+
+    getReplica(TOKYO_1).killProcess();
+    awaitElection();
+    getReplica(SEOUL).restartProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+    assertThat(getReporters(ELECTION_WON)).hasSize(2).startsWith(TOKYO_2);
+  }
+
   /** The holder excludes london-1 as too distant, but the other six reach it at once. */
   @Test
   void holderThatIsFarFromOneOfTheSevenLetsTheOthersCampaign() {

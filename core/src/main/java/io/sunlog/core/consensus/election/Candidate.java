@@ -72,6 +72,8 @@ public final class Candidate {
   /** For each peer, the last term for which its pre-vote has delayed this replica's vote. */
   private final long[] yieldedTerms;
 
+  private final LogPosition startPosition;
+
   private @Nullable Ballot preVote;
   private @Nullable Ballot vote;
   private long jitterNanos;
@@ -103,6 +105,7 @@ public final class Candidate {
     sinceRecoveryConfirmation = context.createStopwatch();
     sinceBetterPreVote = context.createStopwatch();
     yieldedTerms = new long[context.getReplicaCount()];
+    startPosition = local.log().getLastPosition();
   }
 
   public boolean isCampaigning() {
@@ -306,6 +309,8 @@ public final class Candidate {
   private int findImplicitGrants(Message.VoteRequest request) {
     if (terms.getLeaderMessageCount() > 0
         || voter.hasVoted()
+        // Peers that have just fetched the same entries would each rank themselves first.
+        || !request.lastPosition().equals(startPosition)
         || !request.bootIds().isEmpty()
         || countBetterCandidates(true) > 0) {
       return ReplicaSets.EMPTY;
