@@ -85,10 +85,8 @@ record EventPager(
     long loadBytes = Pager.super.estimateLoadBytes(command);
     if (store.getTotals().getGroups().hasMembers()) {
       List<EventCommand> writes = listWrites(command);
-      WorkingSet workingSet = inventory.createWorkingSet(writes);
-      for (EventCommand write : writes) {
-        String groupId = workingSet.findLimitingGroup(write);
-        loadBytes += groupId == null ? 0 : groupLoads.measureNextEvent(groupId);
+      for (String groupId : inventory.createWorkingSet(writes).listBuyersByGroup(writes).keySet()) {
+        loadBytes += groupLoads.measureNextEvent(groupId);
       }
     }
     return loadBytes;

@@ -2,6 +2,7 @@ package io.sunlog.inventory;
 
 import io.sunlog.inventory.Command.EventCommand;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,12 @@ final class GroupLoads {
   /** The cost of a search for each run, as the size of a load. An entry in memory counts 1. */
   private static final long RUN_SEARCH_BYTES = 32 << 10;
 
+  /** The same for each event on disk, whose catalog entry a write decodes several times. */
+  private static final long EVENT_SEARCH_BYTES = 8 << 10;
+
+  /** A transaction with more writes in a group loads it whole. */
+  private static final int MAX_COMMAND_SEARCH_COUNT = 4;
+
   /** A group whose writes are closer than this is on sale, and each loads one more event. */
   private static final long SALE_INTERVAL_MILLIS = 1000;
 
@@ -27,7 +34,8 @@ final class GroupLoads {
   private static final String SEARCH_PREFIX = "+";
 
   /** A group's last command that has searched, and the event that the next one loads, if any. */
-  private record LastWrite(long index, long timeMillis, @Nullable String nextEventId) {}
+  private record LastWrite(
+      long index, long timeMillis, int searchCount, @Nullable String nextEventId) {}
 
   private final EventStore store;
   private final SequencedMap<String, LastWrite> lastWrites = new LinkedHashMap<>();
@@ -46,18 +54,22 @@ final class GroupLoads {
   }
 
   /**
-   * Returns the events that a write of {@code buyer} needs in memory, and the unit of a search if
-   * that must come first. It does no I/O.
+   * Returns the events that one command needs in memory, whose writes have {@code buyers}, or the
+   * units of the searches that must come first. It does no I/O.
    */
-  List<String> listUnits(String groupId, String buyer) {
+  List<String> listUnits(String groupId, List<String> buyers) {
     List<String> members = listMembers(groupId);
-    if (!isSearchCheaper(members)) {
+    if (buyers.size() > MAX_COMMAND_SEARCH_COUNT || !isSearchCheaper(members, buyers.size())) {
       return members;
     }
-    OrderIndex.Search search = new OrderIndex.Search(buyer, "");
-    List<String> indexed = store.getOrderIndex().findEvents(search);
-    if (indexed == null) {
-      return List.of(SEARCH_PREFIX + search.formatUnit());
+    List<List<String>> indexed = new ArrayList<>();
+    for (String buyer : buyers) {
+      OrderIndex.Search search = new OrderIndex.Search(buyer, "");
+      List<String> found = store.getOrderIndex().findEvents(search);
+      if (found == null) {
+        return List.of(SEARCH_PREFIX + search.formatUnit());
+      }
+      indexed.add(found);
     }
     LastWrite last = findLastWrite(groupId);
     return selectEvents(members, indexed, last == null ? null : last.nextEventId());
@@ -72,9 +84,15 @@ final class GroupLoads {
     if (listEventsOnDisk(members).isEmpty() || !store.getBackfill().hasAllOrders()) {
       return members;
     }
+    LastWrite last = findLastWrite(groupId);
+    boolean sameCommand = last != null && last.index() == index;
+    if (recordWrite(groupId, index, timeMillis).searchCount() > MAX_COMMAND_SEARCH_COUNT) {
+      return members;
+    }
     try {
-      List<String> indexed = store.getOrderIndex().loadEvents(new OrderIndex.Search(buyer, ""));
-      return selectEvents(members, indexed, recordWrite(groupId, index, timeMillis));
+      List<String> found = store.getOrderIndex().loadEvents(new OrderIndex.Search(buyer, ""));
+      return selectEvents(
+          members, List.of(found), last == null || sameCommand ? null : last.nextEventId());
     } catch (IOException _) {
       return members;
     }
@@ -103,14 +121,17 @@ final class GroupLoads {
     return store.getTotals().getGroups().listMembers(groupId);
   }
 
-  private boolean isSearchCheaper(List<String> members) {
+  private boolean isSearchCheaper(List<String> members, int searchCount) {
     List<String> eventIds = listEventsOnDisk(members);
     if (eventIds.isEmpty() || store.hasDamage() || !store.getBackfill().hasAllOrders()) {
       return false;
     }
     OrderIndex index = store.getOrderIndex();
     long searchBytes =
-        RUN_SEARCH_BYTES * (index.getRunCount() - index.getFirstRun()) + index.countTailEntries();
+        searchCount
+            * (RUN_SEARCH_BYTES * (index.getRunCount() - index.getFirstRun())
+                + index.countTailEntries()
+                + EVENT_SEARCH_BYTES * eventIds.size());
     for (String eventId : eventIds) {
       searchBytes -= store.findModelledBytes(eventId);
       if (searchBytes < 0) {
@@ -121,13 +142,13 @@ final class GroupLoads {
   }
 
   private List<String> selectEvents(
-      List<String> members, List<String> indexed, @Nullable String addedEventId) {
+      List<String> members, List<List<String>> indexed, @Nullable String addedEventId) {
     return members.stream()
         .filter(
             eventId ->
                 store.findResidentEvent(eventId) != null
                     || eventId.equals(addedEventId)
-                    || OrderIndex.mayInclude(indexed, eventId)
+                    || indexed.stream().anyMatch(found -> OrderIndex.mayInclude(found, eventId))
                     || hasHolds(eventId))
         .toList();
   }
@@ -147,22 +168,23 @@ final class GroupLoads {
     return lastWrites.get(groupId);
   }
 
-  /** Returns the event that the previous command has selected for this one, or null. */
-  private synchronized @Nullable String recordWrite(String groupId, long index, long timeMillis) {
+  private synchronized LastWrite recordWrite(String groupId, long index, long timeMillis) {
     LastWrite last = lastWrites.get(groupId);
+    LastWrite next;
     if (last != null && last.index() == index) {
-      return null;
+      next = new LastWrite(index, timeMillis, last.searchCount() + 1, last.nextEventId());
+    } else {
+      List<String> candidates =
+          last != null && timeMillis - last.timeMillis() < SALE_INTERVAL_MILLIS
+              ? listEventsOnDisk(listMembers(groupId))
+              : List.of();
+      next =
+          new LastWrite(index, timeMillis, 1, candidates.isEmpty() ? null : candidates.getFirst());
     }
-    List<String> candidates =
-        last != null && timeMillis - last.timeMillis() < SALE_INTERVAL_MILLIS
-            ? listEventsOnDisk(listMembers(groupId))
-            : List.of();
-    lastWrites.putLast(
-        groupId,
-        new LastWrite(index, timeMillis, candidates.isEmpty() ? null : candidates.getFirst()));
+    lastWrites.putLast(groupId, next);
     if (lastWrites.size() > MAX_RECENT_GROUP_COUNT) {
       lastWrites.pollFirstEntry();
     }
-    return last == null ? null : last.nextEventId();
+    return next;
   }
 }

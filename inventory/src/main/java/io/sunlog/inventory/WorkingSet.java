@@ -3,8 +3,11 @@ package io.sunlog.inventory;
 import static java.util.Objects.requireNonNull;
 
 import io.sunlog.inventory.Command.EventCommand;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,18 +44,28 @@ final class WorkingSet {
       return List.of(writes.getFirst().eventId());
     }
     Set<String> units = new LinkedHashSet<>();
-    for (EventCommand write : writes) {
-      units.add(write.eventId());
-      String groupId = findLimitingGroup(write);
-      if (groupId != null) {
-        units.addAll(groupLoads.listUnits(groupId, requireNonNull(GroupLoads.findBuyer(write))));
-      }
-    }
+    writes.forEach(write -> units.add(write.eventId()));
+    listBuyersByGroup(writes)
+        .forEach((groupId, buyers) -> units.addAll(groupLoads.listUnits(groupId, buyers)));
     return List.copyOf(units);
   }
 
+  /** Returns the buyer of each of {@code writes} that a group limits, by that group. */
+  Map<String, List<String>> listBuyersByGroup(List<EventCommand> writes) {
+    Map<String, List<String>> buyersByGroup = new LinkedHashMap<>();
+    for (EventCommand write : writes) {
+      String groupId = findLimitingGroup(write);
+      if (groupId != null) {
+        buyersByGroup
+            .computeIfAbsent(groupId, _ -> new ArrayList<>())
+            .add(requireNonNull(GroupLoads.findBuyer(write)));
+      }
+    }
+    return buyersByGroup;
+  }
+
   /** Returns the group whose limit applies to {@code write}, or null. */
-  @Nullable String findLimitingGroup(EventCommand write) {
+  private @Nullable String findLimitingGroup(EventCommand write) {
     EventGroups groups = events.getTotals().getGroups();
     EventEntry.Summary event =
         groups.hasMembers() && GroupLoads.findBuyer(write) != null

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,8 @@ class GroupLoadsTest {
     applyCommand(new Command.CreateGroup("tour", 0));
     for (int number = 0; number < EVENT_COUNT; number++) {
       applyCommand(
-          new Command.CreateEvent(formatEvent(number), List.of(new Section("a", 100, 0)), 0, true));
+          new Command.CreateEvent(
+              formatEvent(number), List.of(new Section("a", 60_000, 0)), 0, true));
       applyCommand(new Command.UpdateEvent(formatEvent(number), null, null, null, "tour"));
     }
     execution.saveSnapshot();
@@ -103,6 +105,19 @@ class GroupLoadsTest {
     }
 
     assertThat(execution.pager.isFullyResident()).isTrue();
+  }
+
+  /** HANG-642: each write examined every event of the group, and each command loaded one. */
+  @Test
+  void transactionOfManyWritesLoadsItsGroupAtOnce() throws IOException {
+    applyCommand(new Command.UpdateGroup("tour", 3));
+    var transaction =
+        new Command.Transaction(
+            IntStream.range(0, 100).mapToObj(number -> createOrder(0, "b" + number)).toList());
+
+    assertThat(execution.pager.findCommandLoads(CommandCodec.encodeCommand(transaction)))
+        .hasSize(EVENT_COUNT);
+    assertThat(applyCommand(transaction)).isInstanceOf(Result.Committed.class);
   }
 
   /** Nothing but an event itself tells whose holds it has. */

@@ -144,7 +144,8 @@ class HeapAccountTest {
     List<Request> refused = new ArrayList<>();
     for (int index = 0; index < calls.size(); index++) {
       Outcome outcome = calls.get(index).getOutcome();
-      if (outcome.equals(new Outcome.Unknown(Outcome.Reason.OVERLOADED))) {
+      if (outcome.equals(new Outcome.Unknown(Outcome.Reason.OVERLOADED))
+          || outcome.equals(Outcome.Unknown.LIMITED)) {
         refused.add(requests.get(index));
         continue;
       }
