@@ -21,3 +21,6 @@ Pinning each prefetched event until its entry is applied would be exact. But the
 | 2,000 | 10,060 | 358 |
 
 I had guessed under 200. The rest are units that are resident when the range reaches them, and evicted before their use.
+
+## The trace
+The question for a machine of 32 cores, as the collapse needs nine replicas at the peak load: where does a lagging replica's time go? The suspects are loads on demand, evictions of events that later entries need, overdue snapshots, the queue's limit of 128 KiB, the collector, and a state that has outgrown the resident limit.
