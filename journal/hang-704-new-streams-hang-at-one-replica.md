@@ -8,6 +8,7 @@ Found by an independent tester of the clients (a model), on real processes.
 
 **Fix.** A stream's first attempt waits only 2 s for its first bytes, if another replica is reachable. Later attempts keep the 6 s, so slow replicas cost at most one more attempt.
 
-Remembering the failure in the client would save each new topic those 2 s, and would also cover two such replicas. It needs an expiry and shared state between event loops, and was not built.
+I thought that enough. Another independent tester (a model) then made both replicas of the nearest region hang, as one full NAT table would: 2 s and 6 s still exceed the topic's 5 s.
+So the second attempt also waits only 2 s, and for 10 s the client's new streams try such replicas last (`SilentEndpoints`). After an outage of the whole cluster, a stream can therefore start at a more distant replica.
 
-**Test.** `SeatStreamFailoverTest.leavesASilentReplicaBeforeAGatewaysTimeout`.
+**Tests.** `SeatStreamFailoverTest.leavesASilentReplicaBeforeAGatewaysTimeout` and `nextStreamAvoidsAReplicaThatLeftOneUnanswered`.

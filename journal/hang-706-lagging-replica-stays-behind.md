@@ -13,6 +13,15 @@ The first version examined the range again at every miss. In `ColdWritesTest`, w
 
 Pinning each prefetched event until its entry is applied would be exact. But the pager would need each load's index, and pins for entries that a new leader replaces. It was not built.
 
+**Result: most of the collapse remains.** The cause above came from reading, and no load was traced. On 32 cores, three alternating pairs of 452303a1 and 1a8e6a1e ran `tools/system-tests/restart-on-small-heaps.yaml`. All were linearizable, and void for latency.
+
+| | Before | After |
+|---|---|---|
+| Answers a second, 30 to 50 s after the kill, of 450,000 | 76,500; 35,559; 36,235 | 109,648; 135,138; 151,736 |
+| Unknown outcomes, in millions of 27.6 | 21.6; 19.5; 18.5 | 17.0; 15.9; 15.8 |
+
+`PeakLoadTest.test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second` is expected to fail. It repeats that command, but has not itself been run.
+
 **Test.** `PrefetchWindowTest` counts the loads on demand among 200,000 commands, a tenth of them for 4,000 cold units:
 
 | Resident units | Before | After |

@@ -48,11 +48,13 @@ The writer now compares each entry's wall time with its predecessor's plus the l
 | Link the headers of the steps | A pruned or damaged segment ends the chain |
 | **A list in each header, from the entries** | Chosen. It costs 4 bytes, and 24 for each step. Beyond 32 steps the two nearest merge, which only refuses more |
 
+An independent tester (a model) then put the time into an outage of all replicas, which log time omits, and got 60 seats instead of 8. So the writer records a step between two checkpoints too, whose range ends by its monotonic clock. That refused a time which the search had dated exactly after a step that was undone (`timesWhileAllClocksWereBrieflySlowAreExact`), so such a search is exempt. `timeInAnOutageBeforeAStepIsRefused` tests it.
+
 Archive format 2 was unreleased, so it changed in place.
 
 ## What remains, and why no fix is possible
 
-If all clocks step back and stay wrong for as long as the step, a time that only the new clock showed goes by that clock, and can restore later sales. The review agrees. Log time omits outages, so a time within an outage during which the clocks step is such a time too.
+If all clocks step back and stay wrong for as long as the step, a time that only the new clock showed goes by that clock, and can restore later sales. The review agrees. No clock of the archive shows a time at which the replicas and the writer were all down, so that is such a time too.
 A run in which all clocks were fast from the start, and are then corrected, writes the same archive, and there the new clock is right. Log time and the writer's monotonic clock show the step, but not which side of it is true. Refusing every later time would end `--to-time` at the first correction.
 
 In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. They have no list of steps. The other rules apply to them, but have no test with them.

@@ -3,6 +3,7 @@
 import json
 import os
 import unittest
+import unittest.mock
 
 from harness import BASE_PORT, SUNLOG, SystemTest, expect_failure, mark_slow, run_sunlog
 
@@ -46,3 +47,12 @@ class PeakLoadTest(SystemTest):
                                    "--watchers", round(100_000 * RATE_SCALE))
         write_p99_ms = report["phases"][0]["regions"]["tokyo"]["settled_writes"]["p99_ms"]
         self.assertEqual(report["unknown"], 0, f"unknown outcomes, at a settled write p99 of {write_p99_ms} ms")
+
+    @expect_failure("HANG-706")
+    def test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second(self):
+        options = {"SUNLOG_JAVA_OPTIONS": "-Xms10g -Xmx10g",
+                   "SUNLOG_REPLICA_JAVA_OPTIONS": "-Xmx512m -XX:ActiveProcessorCount=4"}
+        with unittest.mock.patch.dict(os.environ, options):
+            workload = SUNLOG.parent / "tools/system-tests/restart-on-small-heaps.yaml"
+            last_phase = self.run_workload(workload, "--warm-up", 10)["phases"][-1]
+        self.assertGreaterEqual(last_phase["achieved_rate"], 0.8 * last_phase["offered_rate"])

@@ -1,6 +1,5 @@
 package io.sunlog.archive;
 
-import io.sunlog.core.model.log.LogEntry;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -9,9 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A backward step of the wall time between two consecutive entries. The former clock may have shown
- * each time from {@code startMillis} to before {@code endMillis} between them, and the new clock
- * can show it again. No entry has those times' first occurrence, so a search would not find it.
+ * A backward step of the wall time between two consecutive entries or checkpoints. The former clock
+ * may have shown each time from {@code startMillis} to before {@code endMillis} between them, and
+ * the new clock can show it again. No entry has those times' first occurrence, so a search would
+ * not find it.
  *
  * @param index of the entry before the step, or {@link #MERGED}
  */
@@ -22,16 +22,15 @@ record ClockStep(long index, long startMillis, long endMillis) {
   /** Every segment's header repeats the steps. */
   static final int MAX_COUNT = 32;
 
-  /** Returns {@code steps}, with the one from {@code previous} to {@code entry} if there is one. */
-  static List<ClockStep> addStep(List<ClockStep> steps, LogEntry previous, LogEntry entry) {
-    long startMillis = previous.getWallTimeMillis();
-    long endMillis = TimeSearch.extrapolateMillis(previous, entry);
-    if (endMillis <= startMillis
-        || entry.getWallTimeMillis() >= endMillis - TimeSearch.TOLERANCE_MILLIS) {
+  /**
+   * Returns {@code steps}, with this one if the clock showed only {@code nextMillis} at its end.
+   */
+  List<ClockStep> addIfBehind(List<ClockStep> steps, long nextMillis) {
+    if (endMillis <= startMillis || nextMillis >= endMillis - TimeSearch.TOLERANCE_MILLIS) {
       return steps;
     }
     List<ClockStep> extended = new ArrayList<>(steps);
-    extended.add(new ClockStep(previous.getIndex(), startMillis, endMillis));
+    extended.add(this);
     extended.sort(Comparator.comparingLong(ClockStep::startMillis));
     if (extended.size() > MAX_COUNT) {
       mergeNearestSteps(extended);

@@ -59,6 +59,7 @@ final class SegmentWriter {
   private long lastIndex;
   private long lastEntryMillis;
   private @Nullable AppliedEntry lastRecord;
+  private long completeIndex;
   private long completeMillis;
   private long completeUptimeMillis;
 
@@ -198,7 +199,11 @@ final class SegmentWriter {
     }
     BackupFormat.writeRecord(recordOutput, record);
     if (lastRecord != null) {
-      clockSteps = ClockStep.addStep(clockSteps, lastRecord.entry(), entry);
+      LogEntry previous = lastRecord.entry();
+      long endMillis = TimeSearch.extrapolateMillis(previous, entry);
+      clockSteps =
+          new ClockStep(lastIndex, previous.getWallTimeMillis(), endMillis)
+              .addIfBehind(clockSteps, entry.getWallTimeMillis());
     }
     lastIndex = index;
     lastEntryMillis = Math.max(lastEntryMillis, entry.getWallTimeMillis());
@@ -217,11 +222,17 @@ final class SegmentWriter {
     // One fast clock must not extend the restorable times. One that steps back must not make the
     // earlier entries seem to be ahead.
     long minMillis = Math.min(sourceMillis, ownMillis);
+    long previousMillis = completeMillis;
     completeMillis =
         minMillis < expectedMillis - TimeSearch.TOLERANCE_MILLIS
             ? Math.min(expectedMillis, Math.max(sourceMillis, ownMillis))
             : minMillis;
     completeUptimeMillis = uptimeMillis;
+    // Log time omits an outage, so the entries alone do not show all times that passed in one.
+    clockSteps =
+        new ClockStep(completeIndex, previousMillis, expectedMillis)
+            .addIfBehind(clockSteps, completeMillis);
+    completeIndex = lastIndex;
   }
 
   ArchiveException createDivergence(String evidence) {
@@ -356,6 +367,7 @@ final class SegmentWriter {
     lastIndex = header.getLastIndex();
     lastEntryMillis = header.getLastEntryMillis();
     lastRecord = null;
+    completeIndex = lastIndex;
     completeMillis = header.completeMillis();
     completeUptimeMillis = header.uptimeMillis();
     uptimeStartNanos = clock.readNanos() - TimeUnit.MILLISECONDS.toNanos(completeUptimeMillis);

@@ -98,7 +98,7 @@ final class TimeSearch {
   /** Throws if a credible clock may have shown {@link #time} before the one of {@code index}. */
   private void verifyOnlyOccurrence(long index) throws IOException {
     for (ClockStep step : header.clockSteps()) {
-      if (step.containsTime(timeMillis) && step.index() < index) {
+      if (!isStepUndone && step.containsTime(timeMillis) && step.index() < index) {
         LogEntry previous = findEntry(step.index());
         if (previous == null
             || previous.getIndex() != step.index()

@@ -1,6 +1,7 @@
 package io.sunlog.archive;
 
 import io.sunlog.archive.store.ObjectStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -11,6 +12,19 @@ final class MemoryStore implements ObjectStore {
   volatile ConcurrentSkipListMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   volatile Consumer<String> readListener = _ -> {};
   volatile Consumer<String> writeListener = _ -> {};
+
+  /** The size of all objects beyond which a write fails. */
+  volatile long capacityBytes = Long.MAX_VALUE;
+
+  long computeSizeBytes() {
+    return objects.values().stream().mapToLong(content -> content.length).sum();
+  }
+
+  private void requireSpace(byte[] content) throws IOException {
+    if (capacityBytes != Long.MAX_VALUE && computeSizeBytes() + content.length > capacityBytes) {
+      throw new IOException("No space left on device");
+    }
+  }
 
   List<String> listKeys(String prefix) {
     return objects.keySet().stream().filter(key -> key.startsWith(prefix)).toList();
@@ -38,13 +52,15 @@ final class MemoryStore implements ObjectStore {
   }
 
   @Override
-  public boolean createObject(String key, byte[] content) {
+  public boolean createObject(String key, byte[] content) throws IOException {
+    requireSpace(content);
     writeListener.accept(key);
     return objects.putIfAbsent(key, content) == null;
   }
 
   @Override
-  public void replaceObject(String key, byte[] content) {
+  public void replaceObject(String key, byte[] content) throws IOException {
+    requireSpace(content);
     writeListener.accept(key);
     objects.put(key, content);
   }

@@ -3,6 +3,7 @@ package io.sunlog.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 final class PruningTest {
@@ -134,5 +136,26 @@ final class PruningTest {
     assertThat(reader.verifyObjects()).isEmpty();
     run.store.deleteObject(key);
     assertThat(reader.verifyObjects()).containsExactly("memory/" + key + " is missing");
+  }
+
+  @Test
+  @ExpectedToFail(value = "OTHER-707", withExceptions = AssertionError.class)
+  void shorterRetentionFreesAFullStore() throws Exception {
+    ScriptedArchive full = new ScriptedArchive(null);
+    full.runWriter(Duration.ofMinutes(5));
+    full.store.capacityBytes = full.store.computeSizeBytes();
+    full.retention = Duration.ofMinutes(1);
+    full.restartWriter();
+
+    for (int attempt = 0; attempt < 30; attempt++) {
+      try {
+        full.followFeed();
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("No space left");
+      }
+      full.archiver.getMaintainer().runStep();
+    }
+
+    assertThat(full.store.computeSizeBytes()).isLessThan(full.store.capacityBytes);
   }
 }

@@ -142,6 +142,20 @@ final class TimeSearchTest {
     assertThat(run.openReader().findIndex(laterTime)).isEqualTo(index);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {90, 300})
+  void timeInAnOutageBeforeAStepIsRefused(int stepSeconds) throws Exception {
+    appendCommands(5, true);
+    Instant time = Instant.ofEpochMilli(cluster.nowMillis + 60_000);
+    cluster.advanceTime(Duration.ofMinutes(2));
+    cluster.outageMillis += Duration.ofMinutes(2).toMillis();
+    setErrors(-1000L * stepSeconds, true);
+    appendCommands(60, true);
+
+    assertThatThrownBy(() -> run.openReader().findIndex(time))
+        .hasMessageContaining("may have shown it twice");
+  }
+
   @Test
   void everyStepBeyondTheMaximumCountStillRefusesItsTime() throws Exception {
     List<Instant> times = new ArrayList<>();

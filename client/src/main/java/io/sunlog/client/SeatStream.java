@@ -8,6 +8,7 @@ import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.client.transport.Responses;
 import io.sunlog.client.transport.SeatConnection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,10 +29,13 @@ public final class SeatStream implements AutoCloseable {
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   /**
-   * The wait for a first response if another replica is reachable, and none has failed yet. It
-   * leaves that one time to answer before a gateway ends its streams, after 5 s.
+   * The wait for a first response if another replica is reachable. It leaves that one time to
+   * answer before a gateway ends its streams, after 5 s.
    */
   private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After this many failures, all replicas may only be slow, and an attempt gets the full time. */
+  private static final int MAX_EARLY_FAILURE_COUNT = 2;
 
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
@@ -136,10 +140,15 @@ public final class SeatStream implements AutoCloseable {
     if (client.isClosed()) {
       close();
     } else if (attempt != null) {
-      boolean leavesEarly = !attempt.hasBytes && failedEndpoints.isEmpty() && reachable.size() > 1;
+      boolean leavesEarly =
+          !attempt.hasBytes
+              && failedEndpoints.size() < Math.min(MAX_EARLY_FAILURE_COUNT, reachable.size() - 1);
       long timeoutNanos = leavesEarly ? OPENING_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS;
       if (System.nanoTime() - attempt.lastBytesNanos > timeoutNanos
           || (!reachable.isEmpty() && !reachable.contains(attempt.endpoint))) {
+        if (leavesEarly && reachable.contains(attempt.endpoint)) {
+          client.silentEndpoints.recordFailure(attempt.endpoint);
+        }
         attempt.onResponse(Responses.createUnreachable(attempt.endpoint + " sent no update"));
       }
     } else if (refusal != null) {
@@ -147,7 +156,7 @@ public final class SeatStream implements AutoCloseable {
     } else {
       reachable.stream()
           .filter(endpoint -> !failedEndpoints.contains(endpoint))
-          .findFirst()
+          .min(Comparator.comparing(client.silentEndpoints::isSilent))
           .ifPresentOrElse(endpoint -> attempt = new Attempt(endpoint), failedEndpoints::clear);
     }
   }

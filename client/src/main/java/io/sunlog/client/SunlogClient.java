@@ -41,6 +41,7 @@ public final class SunlogClient implements AutoCloseable {
   private final Transport transport;
   private final Duration timeout;
   private final @Nullable Credentials credentials;
+  final SilentEndpoints silentEndpoints = new SilentEndpoints();
   private final Dispatcher dispatcher;
 
   /** Ends the calls if a shared event loop stops before the client is closed. */

@@ -48,6 +48,7 @@ final class FakeReplica implements AutoCloseable {
   final List<Long> feedStartIndexes = new CopyOnWriteArrayList<>();
   final AtomicInteger issuedClientIdCount = new AtomicInteger();
   final AtomicInteger probeCount = new AtomicInteger();
+  final AtomicInteger seatStreamCount = new AtomicInteger();
   final AtomicInteger streamCount = new AtomicInteger();
 
   /** If set, answers requests in place of {@link #exchanges}. */
@@ -103,7 +104,10 @@ final class FakeReplica implements AutoCloseable {
     service.addMethod(
         SunlogGrpc.getStreamSeatsMethod(),
         ServerCalls.asyncServerStreamingCall(
-            (request, responses) -> seatResponses.forEach(responses::onNext)));
+            (request, responses) -> {
+              seatStreamCount.incrementAndGet();
+              seatResponses.forEach(responses::onNext);
+            }));
     for (var method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         String name = method.getBareMethodName().replaceAll("(?<=.)([A-Z])", "_$1");

@@ -55,6 +55,20 @@ class SeatStreamFailoverTest extends ClientFixture {
     stream.close();
   }
 
+  @Test
+  void nextStreamAvoidsAReplicaThatLeftOneUnanswered() throws Exception {
+    near.seatResponses = List.of();
+    SeatStream first = client.openSeatStream("gala", listener);
+    assertThat(firstEvent.get()).isEqualTo("update");
+    first.close();
+
+    SeatStream second = client.openSeatStream("gala", listener);
+    waitUntil(second::isCurrent);
+    second.close();
+
+    assertThat(near.seatStreamCount).hasValue(1);
+  }
+
   /** HANG-704. A gateway ends its watchers' streams after 5 s. */
   @Test
   void leavesASilentReplicaBeforeAGatewaysTimeout() throws Exception {
