@@ -438,6 +438,7 @@ Bugs:
 - [WRONG-327: one future wall time cut every later `--to-time` short](wrong-327-archive-future-wall-time.md)
 - [WRONG-333: data of another program was accepted](wrong-333-unnamed-programs-share-data.md)
 - [WRONG-479: `--to-time` restored later sales after clocks stepped back](wrong-479-checkpoints-step-back.md)
+- [OTHER-707: an archive on a full volume never prunes](other-707-full-archive-never-prunes.md)
 
 ## The change feed
 
