@@ -482,6 +482,7 @@ Bugs:
 - [WRONG-26: intact records stayed out of the feed after read errors](wrong-26-failed-attach-not-retried.md)
 - [WRONG-57: an unreadable feed segment was advertised as stored](wrong-57-unreadable-segment-advertised.md)
 - [HANG-372: HANG-29 is back](hang-372-truncated-feed-waits-for-an-absent-replica.md)
+- [WRONG-620: a backup succeeded without retained feed records](wrong-620-backup-skips-a-retained-prefix.md)
 - [LOSS-262: a restarted leader discarded its intact copy of a feed record](loss-262-former-leader-discards-its-copy.md)
 - [LOSS-422: an upgrade took a missing start of the feed for expired](loss-422-upgrade-counts-a-missing-prefix-as-expired.md)
 - [WRONG-329: after a point-in-time restore, a consumer exports undone sales](wrong-329-feed-gap-hides-a-restore.md)

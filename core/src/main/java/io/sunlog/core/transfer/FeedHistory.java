@@ -53,6 +53,9 @@ public final class FeedHistory {
   /** The indexes up to a rejoin of an earlier start, whose fetch this start continues. */
   private final IndexSet indexesBeforeRejoin;
 
+  /** See {@link RecoveredState#deletedFeed}. */
+  private final IndexSet deletedIndexes;
+
   private boolean restoringCopies;
   private FeedCoverage coverage = FeedCoverage.EMPTY;
   private IndexSet detachedIndexes;
@@ -98,6 +101,7 @@ public final class FeedHistory {
     this.isInSync = isInSync;
     this.appliedState = appliedState;
     this.retentionProposer = retentionProposer;
+    deletedIndexes = recovered.deletedFeed();
     detachedIndexes = recovered.detachedFeed();
     retentionPlanner = new RetentionPlanner(context, local.peers());
     retention =
@@ -128,7 +132,7 @@ public final class FeedHistory {
 
   /** See {@link io.sunlog.core.Replica#findFeedStartIndex}. */
   public long findStartIndex() {
-    return peerFeeds.findStartIndex(getReportedCoverage());
+    return peerFeeds.findStartIndex(getReportedCoverage(), deletedIndexes);
   }
 
   /** See {@link io.sunlog.core.Replica#getFeedDemands}. */

@@ -30,23 +30,20 @@ final class PeerFeeds {
   }
 
   /**
-   * Returns the index at which a reader of the whole feed starts. The releases before 0.1.0 logged
-   * no retention index, so their deleted prefix is a gap. A retained record has more copies than
-   * can be absent, so a prefix that an election quorum lacks is skipped.
+   * Returns the index at which a reader of the whole feed starts. It skips the {@code deleted}
+   * indexes, as their earlier release did, unless a replica has reported one or too few have
+   * reported.
    */
-  long findStartIndex(FeedCoverage own) {
-    long firstIndex = own.getFirstIndex();
-    int connectedCount = 1 + local.peers().countPeers(local.peers()::isConnected);
-    if (own.retentionIndex() > 1
-        || own.stored().containsIndex(firstIndex)
-        || connectedCount < context.getMembership().getElectionQuorum()) {
-      return firstIndex;
+  long findStartIndex(FeedCoverage own, IndexSet deleted) {
+    if (deleted.isEmpty()
+        || 1 + local.peers().countPeers(local.peers()::isConnected)
+            < context.getMembership().getElectionQuorum()) {
+      return own.getFirstIndex();
     }
-    IndexSet reachable =
-        getReachableIndexes()
-            .withIndexes(own.stored())
-            .intersectWith(IndexSet.ofRange(firstIndex, own.lastIndex()));
-    return reachable.isEmpty() ? firstIndex : reachable.ranges().getFirst().first();
+    return deleted
+        .withoutIndexes(own.stored())
+        .withoutIndexes(collectStoredIndexes(_ -> true))
+        .findNextExcluded(own.getFirstIndex());
   }
 
   /**

@@ -118,7 +118,7 @@ final class DirectoryRecovery {
       FeedRecovery.recordDeletedPrefix(
           fileSystem, FileKind.FEED.findNumbers(names), position.index());
     }
-    FeedRecovery.convertDeletedPrefix(fileSystem, feedVersion);
+    IndexSet deletedIndexes = FeedRecovery.convertDeletedPrefix(fileSystem, feedVersion);
     IndexSet absentIndexes = FeedRecovery.recoverAbsentIndexes(fileSystem, position);
     fileSystem.syncDirectory();
 
@@ -145,6 +145,7 @@ final class DirectoryRecovery {
               WitnessedCommitFile.recoverCommit(fileSystem),
               detachedFeed.getUntriedIndexes(),
               unconfirmedFeed.getIndexes(),
+              deletedIndexes,
               verdict.valid(),
               EpochFile.readEpoch(fileSystem));
       return new Result(

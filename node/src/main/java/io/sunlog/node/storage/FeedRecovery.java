@@ -63,12 +63,12 @@ final class FeedRecovery {
   /**
    * A directory of the earlier {@code version} saved its deleted indexes as absent, although a peer
    * may store them, so they become a gap to fetch. Before version 3 no file tells them from skipped
-   * ones, which the peers' reports then restore.
+   * ones, which the peers' reports then restore. Returns the converted indexes.
    */
-  static void convertDeletedPrefix(FileSystem fileSystem, int version) throws IOException {
+  static IndexSet convertDeletedPrefix(FileSystem fileSystem, int version) throws IOException {
     boolean hasFile = fileSystem.listFiles().contains(RetainedIndexFile.NAME);
     if (!hasFile && version >= RetainedIndexFile.FIRST_FORMAT_VERSION) {
-      return;
+      return IndexSet.EMPTY;
     }
     IndexSet absent = AbsentIndexFile.readIndexes(fileSystem);
     long index = absent.findNextExcluded(RetainedIndexFile.readIndex(fileSystem));
@@ -79,6 +79,7 @@ final class FeedRecovery {
     if (hasFile) {
       fileSystem.deleteFile(RetainedIndexFile.NAME);
     }
+    return IndexSet.ofRange(1, index - 1);
   }
 
   /**

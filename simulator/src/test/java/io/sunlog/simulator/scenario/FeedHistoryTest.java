@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link #healAndCheckHistory} reads every entry through every replica. */
 class FeedHistoryTest extends Scenario {
@@ -382,14 +383,14 @@ class FeedHistoryTest extends Scenario {
 
   /** HANG-372. No retention index says that the first segment was deleted. */
   @Test
-  void feedStartsAfterAPrefixThatAnElectionQuorumLacks() throws IOException {
-    builder.setSegmentBytes(1024);
-    startClusterWithSale();
-    writeUntilLogIsCompacted();
-    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
-    for (int replica : getReplicasExcept(SEOUL)) {
-      getReplica(replica).getFileSystem().deleteFile("feed-0000000000000000001");
-    }
+  void feedStartsAfterAPrefixThatAnEarlierReleaseDeleted() throws IOException {
+    stopAndDeleteFirstSegmentsExceptSeouls(/* earlierRelease= */ true);
+    long firstKeptIndex =
+        getReplica(LONDON_1).getFileSystem().listFiles().stream()
+            .filter(name -> name.matches("feed-\\d+"))
+            .mapToLong(name -> Long.parseLong(name.substring("feed-".length())))
+            .min()
+            .orElseThrow();
     applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(TOKYO_1, TOKYO_2, SEOUL));
     cluster.runFor(ofSeconds(2));
     assertThat(getReplica(LONDON_1).findFeedStartIndex()).isEqualTo(1);
@@ -398,11 +399,47 @@ class FeedHistoryTest extends Scenario {
     cluster.runFor(ofSeconds(2));
 
     assertThat(getCoverage(LONDON_1).getGaps().containsIndex(1)).isTrue();
-    assertThat(getReplica(LONDON_1).findFeedStartIndex())
-        .isEqualTo(getCoverage(LONDON_1).stored().ranges().getFirst().first());
+    assertThat(getReplica(LONDON_1).findFeedStartIndex()).isEqualTo(firstKeptIndex);
     getReplica(SEOUL).startProcess();
     cluster.runFor(ofSeconds(2));
     assertThat(getReplica(LONDON_1).findFeedStartIndex()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "HANG-372", withExceptions = AssertionError.class)
+  void feedStartsAfterADeletedPrefixAlsoAfterASecondStart() throws IOException {
+    stopAndDeleteFirstSegmentsExceptSeouls(/* earlierRelease= */ true);
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(SEOUL));
+
+    getReplica(LONDON_1).restartProcess();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getReplica(LONDON_1).findFeedStartIndex()).isGreaterThan(1);
+  }
+
+  /** WRONG-620. A backup would succeed without records that the cluster retains. */
+  @Test
+  void feedDoesNotStartAfterAPrefixThatOnlyAnAbsentReplicaKeeps() throws IOException {
+    stopAndDeleteFirstSegmentsExceptSeouls(/* earlierRelease= */ false);
+
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(SEOUL));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(getCoverage(LONDON_1).getGaps().containsIndex(1)).isTrue();
+    assertThat(getReplica(LONDON_1).findFeedStartIndex()).isEqualTo(1);
+  }
+
+  private void stopAndDeleteFirstSegmentsExceptSeouls(boolean earlierRelease) throws IOException {
+    builder.setSegmentBytes(1024);
+    startClusterWithSale();
+    writeUntilLogIsCompacted();
+    applyToReplicas(SimulatedReplica::killProcess, getAllReplicas());
+    for (int replica : getReplicasExcept(SEOUL)) {
+      getReplica(replica).getFileSystem().deleteFile("feed-0000000000000000001");
+      if (earlierRelease) {
+        FormatVersions.setVersion1(getReplica(replica).getFileSystem(), "feed-");
+      }
+    }
   }
 
   @Test

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param detachedFeed the change feed's indexes that damage has separated from the usable part; see
  *     {@link DiskRequest.AttachFeed}
  * @param unconfirmedFeed the indexes that {@link DiskRequest.SaveUnconfirmedFeed} has stored
+ * @param deletedFeed the change feed's prefix that a release before 0.1.0 had deleted, if this
+ *     start has converted its directory
  * @param watermarkValid whether the watermark outside the volume is current, and the disk has
  *     reached it. Only a voter creates it
  * @param epoch the copy of the metadata's epoch outside the log, or {@link Epoch#NONE}
@@ -52,6 +54,7 @@ public record RecoveredState(
     WitnessedCommit witnessedCommit,
     IndexSet detachedFeed,
     IndexSet unconfirmedFeed,
+    IndexSet deletedFeed,
     boolean watermarkValid,
     Epoch epoch) {
   public static final RecoveredState EMPTY =
@@ -68,6 +71,7 @@ public record RecoveredState(
           List.of(),
           LogPosition.ORIGIN,
           WitnessedCommit.NONE,
+          IndexSet.EMPTY,
           IndexSet.EMPTY,
           IndexSet.EMPTY,
           false,
