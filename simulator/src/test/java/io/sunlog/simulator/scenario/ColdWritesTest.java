@@ -10,10 +10,12 @@ import io.sunlog.api.v1.Request;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.ClientSession;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Writes to events that do not fit in memory together delay a sale by less than 2 s. */
@@ -93,6 +95,29 @@ class ColdWritesTest extends Scenario {
 
     assertLoadSucceeded(ofSeconds(5));
     assertThat(calls.getFirst().getResponse().getReason()).isEqualTo("timeout");
+  }
+
+  /** Once their event is loaded, the writes fill the leader's window for several commits. */
+  @Test
+  void saleTakesTurnsWithWritesThatHaveWaitedForALoad() {
+    builder.setSegmentBytes(1 << 20).setHeapSizes(_ -> 64 << 20);
+    startWithLargeEvents(1);
+    getReplica(TOKYO_1).repairDiskSpeed();
+    List<ClientSession> jobs =
+        Stream.generate(() -> cluster.awaitSession(TOKYO_1)).limit(4).toList();
+    applyToReplicas(SimulatedReplica::evictState, getAllReplicas());
+    Request.Builder order = InventoryRequests.createOrder("e0", "b".repeat(256), 0).toBuilder();
+    order.getCreateOrderBuilder().setPaymentReference("p".repeat(256));
+    List<Call> calls = new ArrayList<>();
+    for (int number = 0; number < 4000; number++) {
+      calls.add(cluster.submitRequest(TOKYO_1, jobs.get(number % 4).assignSequence(order.build())));
+    }
+    awaitOk(calls.getFirst());
+
+    long saleIndex = sellSeat(TOKYO_1, SEAT).getResponse().getIndex();
+
+    assertThat(cluster.awaitCall(calls.getLast()).getResponse().getIndex())
+        .isGreaterThan(saleIndex);
   }
 
   @Test

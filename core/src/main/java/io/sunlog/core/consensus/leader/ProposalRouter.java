@@ -58,6 +58,9 @@ final class ProposalRouter {
   /** The batches that the present flush has added to {@link #awaitingLoads}. */
   private int flushAwaitingCount;
 
+  /** The queues of {@link #awaitingLoads}, and then {@link #incoming}, take turns to go first. */
+  private int firstQueueNumber;
+
   ProposalRouter(ReplicaContext context, LocalState local, LeaseHolder holder, Applier applier) {
     splitScopeLister = applier::listSplitScopes;
     this.context = context;
@@ -96,13 +99,22 @@ final class ProposalRouter {
     IndexWindow indexWindow = leadership.getIndexWindow();
     long flushEndIndex = leadership.computeFlushEndIndex();
     flushAwaitingCount = 0;
-    long waitingCount = 0;
+    int queueCount = awaitingLoads.length + 1;
+    for (int step = 0, first = firstQueueNumber; step < queueCount; step++) {
+      int number = (first + step) % queueCount;
+      long lastIndex = local.log().getLastIndex();
+      appendQueued(
+          number < awaitingLoads.length ? awaitingLoads[number] : incoming,
+          leadership,
+          flushEndIndex);
+      if (local.log().getLastIndex() > lastIndex) {
+        firstQueueNumber = (number + 1) % queueCount;
+      }
+    }
+    long waitingCount = incoming.getCommandCount();
     for (ProposalQueue queue : awaitingLoads) {
-      appendQueued(queue, leadership, flushEndIndex);
       waitingCount += queue.getCommandCount();
     }
-    appendQueued(incoming, leadership, flushEndIndex);
-    waitingCount += incoming.getCommandCount();
     indexWindow.resizeForDemand(waitingCount);
     if (isFlushFull(flushEndIndex)) {
       context.requestFlushBy(context.getNowNanos());
