@@ -18,4 +18,4 @@ The encoder writes the ids once, into the run's final array, which also helps th
 
 **Cost.** A hash lookup for each order, once the entries in memory could exceed the limit. On a small heap, a buyer's list over very many events reads more runs.
 
-**Test.** `PagedInventoryTest.orderIndexKeepsFewIdsInMemory`.
+**Test.** `PagedInventoryTest.orderIndexKeepsFewIdsInMemory`. The tester's run with 285,000 events now passes. A directory that already ends at each start was not tried.

@@ -15,4 +15,4 @@
 
 **Cost.** Below a volume of 8 GiB, a large heap keeps fewer client ids and results than before: on 1 GiB, 131,072 ids and 32 MiB.
 
-**Test.** `MemoryBudgetTest.smallestVolumeLimitsTheSessions`.
+**Test.** `MemoryBudgetTest.smallestVolumeLimitsTheSessions`. The tester's run now passes, and ends with 35% of the volume in use.

@@ -40,6 +40,20 @@ In the simulator, with loads of 45 ms, a sale behind 60 alternating writes took 
 That alone brought back HANG-367's mistake. Writes that waited at the leader until their timeout made their gateway seem overloaded, and it refused a sale's requests.
 A gateway now puts the writes that need loads into batches of their own, which count as blocked, like those of a grant. That also keeps a sale's transactions out of a job's batch, which the leader cannot split.
 
+## On real processes
+Six callers sent batches of 280 orders that alternated between 14 of 40 events of 10,000,000 seats, on heaps of 256 MiB, for 40 s beside a sale. The load average was 40 to 65 on eight cores, and replicas lost heartbeats.
+**These runs do not show a p99 under 2 s**, nor a gain on one replica. Each row is one run, and needs repeating on idle cores.
+
+| Replicas | Code | Sale's writes; failed | Median; slowest, s | Changes of leader |
+|---|---|---|---|---|
+| 3 | Before | 8; 3 | 4.6; 8.9 | 2 |
+| 3 | The waiting queues go first | 32; 4 | 1.1; 5.9 | 1 |
+| 1 | Before | 69; 0 | 0.53; 1.3 | 0 |
+| 1 | The waiting queues go first | 95; 1 | 0.25; 5.3 | 0 |
+| 1 | The queues take turns | 61; 0, and 43; 0 | 0.52; 2.5, and 0.66; 2.7 | 0 |
+
+The timeout on one replica led to a real mistake. Writes that had waited, and were now resident, filled the leader's window ahead of every new write. The queues now take turns to go first.
+
 **Costs.** A replica whose state is not all in memory tests each batch's scopes once more. Writes to events on disk are limited to 32 MiB of loads in each class for each commit, or 1,024 small events.
 The callers whose events do not fit together are as slow as before. What one write needs at once is [HANG-190](hang-190-group-loads-all-events.md).
 
