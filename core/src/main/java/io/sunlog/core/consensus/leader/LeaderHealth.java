@@ -22,6 +22,9 @@ final class LeaderHealth {
   /** With a round trip of 2 s to the leader and a proxy, a longer one nears the request timeout. */
   private static final long MAX_COMMIT_LATENCY_NANOS = 2000 * Timeouts.MILLISECOND;
 
+  /** Peers that are as late have stopped serving by then, and so get no handoff. */
+  private static final long MAX_EXECUTION_DELAY_NANOS = 3000 * Timeouts.MILLISECOND;
+
   /** The timeout for replies, plus the round trip by which a heartbeat precedes its reply. */
   private static final long WITNESS_TIMEOUT_NANOS =
       Timeouts.FAILURE_TIMEOUT_NANOS + 250 * Timeouts.MILLISECOND;
@@ -40,12 +43,14 @@ final class LeaderHealth {
   private final ReplicaContext.Stopwatch sinceStart;
   private final ReplicaContext.Stopwatch sinceApplied;
   private final ReplicaContext.Stopwatch sinceSample;
+  private final ReplicaContext.Stopwatch sinceCommitSample;
   private final ReplicaContext.Stopwatch sinceDiskProgress;
 
   private boolean bootstrapComplete;
   private long observedCommitIndex;
   private long observedQuorumIndex;
   private long sampledLastIndex;
+  private long sampledCommitIndex;
 
   LeaderHealth(
       ReplicaContext context,
@@ -68,6 +73,7 @@ final class LeaderHealth {
     sinceStart = context.startStopwatch();
     sinceApplied = context.startStopwatch();
     sinceSample = context.startStopwatch();
+    sinceCommitSample = context.startStopwatch();
     sinceDiskProgress = context.startStopwatch();
   }
 
@@ -98,6 +104,8 @@ final class LeaderHealth {
           "slow disk", resigns ? "its disk has stalled" : "the leader's disk is too slow", resigns);
     } else if (isReplayingLog()) {
       return Impairment.ofOwnFault("log replay", "the leader is still replaying its log", false);
+    } else if (isExecutionLate()) {
+      return Impairment.ofOwnFault("slow leader", "the leader applies its commits late", false);
     }
     return findSlowness();
   }
@@ -246,6 +254,15 @@ final class LeaderHealth {
       sinceApplied.restart();
     }
     return sinceApplied.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
+  }
+
+  /** A follower would send its requests to a proxy, but a leader's own clients have none. */
+  private boolean isExecutionLate() {
+    if (applier.getAppliedIndex() >= sampledCommitIndex) {
+      sampledCommitIndex = log.getCommitIndex();
+      sinceCommitSample.restart();
+    }
+    return sinceCommitSample.hasElapsed(detector.extendTimeout(MAX_EXECUTION_DELAY_NANOS));
   }
 
   /**
