@@ -60,7 +60,7 @@ class CombinedOutageTest extends LivenessScenario {
             .and(envelope -> envelope.message().getLane() != Lane.CONTROL));
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
-    getReplica(SEOUL).slowDisk(ofMillis(300));
+    getReplica(SEOUL).slowDisk(ofMillis(450), ofMillis(450));
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
   }

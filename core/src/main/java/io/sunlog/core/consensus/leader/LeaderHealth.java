@@ -262,7 +262,8 @@ final class LeaderHealth {
       sampledCommitIndex = log.getCommitIndex();
       sinceCommitSample.restart();
     }
-    return sinceCommitSample.hasElapsed(detector.extendTimeout(MAX_EXECUTION_DELAY_NANOS));
+    return sinceCommitSample.hasElapsed(detector.extendTimeout(MAX_EXECUTION_DELAY_NANOS))
+        && local.peers().getRequestRates().computeShare(context.getSelf()) > 0;
   }
 
   /**
