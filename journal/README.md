@@ -301,6 +301,7 @@ Bugs:
 - [CRASH-641: the results kept for resends filled a small volume](crash-641-sessions-fill-the-volume.md)
 - [HANG-190: a write that a group limits loaded all of the group's events](hang-190-group-loads-all-events.md)
 - [HANG-642: transactions in a group on disk stalled the protocol thread](hang-642-group-searches-stall-the-protocol.md)
+- [OTHER-643: many openings on disk stopped all expiries](other-643-openings-stop-expiries.md)
 - [HANG-364: a repair was saved only after a new entry](hang-364-repair-was-not-saved.md)
 - [HANG-365: a long load counts as a stalled disk](hang-365-load-counts-as-a-stall.md)
 - [HANG-370: at the working set's budget, `ListBuyerOrders` times out beside any writes](hang-370-query-loses-its-events.md)

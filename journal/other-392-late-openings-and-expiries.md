@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Suggested fix |
 |---|---|---|
-| Of [20,000 events](independent-test-sales.md) with one `opens_at`, the last opened 5.9 s late | The leader appends an entry for each event, at most 1,024 for each commit, and an idle log's index window admitted only 256 until a commit had enlarged it | **Fixed.** Up to 32,768 are due at once, and the leader enlarges the window in the second before. One entry for all events would have had no scope, revoked every grant, and changed the feed. Events on disk open 1,024 for each commit, by the [limit on loads](hang-373-cold-writes-delay-a-sale.md) |
+| Of [20,000 events](independent-test-sales.md) with one `opens_at`, the last opened 5.9 s late | The leader appends an entry for each event, at most 1,024 for each commit, and an idle log's index window admitted only 256 until a commit had enlarged it | **Fixed.** Up to 32,768 are due at once, and the leader enlarges the window in the second before. One entry for all events would have had no scope, revoked every grant, and changed the feed. **Events on disk still open 1,024 for each commit**, or they [stop all expiries](other-643-openings-stop-expiries.md) |
 | The [upgrade's restart](coordinated-restart.md) stopped writes for 18.9 s on three busy cores, against under 5 s on idle ones | Nine JVMs start at once | Upgrade by a rolling restart |
 | [40 distant handoffs](round-trip-clock-bounds.md) end a hold of 60 s 4.75 s late | A successor takes a lower bound of its predecessor's log time, and loses about 125 ms | Not attempted. The successor cannot tell that transit time from none, with a slower way back, so adding any of it can end a hold early. A returning leader could regain the loss by its own clock, but the holds begun meanwhile would then need a wait of their own |
 | A leader with a fast wall clock that accepts [129 excess announcements](independent-test-admin.md) evicts a pending one | No rule without a clock tells a past sale from a pending one | **Fixed.** The leader objects if the schedule could overflow with sales that are pending by the median wall clock. The objection is in the entry, so no replay changes. `AnnouncementDurabilityTest.leaderWithFastWallClockAcceptsNoSaleThatEvictsAPendingOne` |

@@ -333,7 +333,10 @@ public final class Inventory implements StateMachine {
   public List<byte[]> getTimetableCommands(long wallTimeMillis, Set<Long> pendingScopes) {
     return totals
         .getTimetable()
-        .getDueCommands(wallTimeMillis, command -> pendingScopes.contains(computeScope(command)));
+        .getDueCommands(
+            wallTimeMillis,
+            command -> pendingScopes.contains(computeScope(command)),
+            eventId -> events.findResidentEvent(eventId) != null);
   }
 
   @Override

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class SaleTimetable {
   private static final int MAX_DUE_COMMANDS = 32_768;
 
+  /** No hold expires until the commands of one call are applied, and these wait for loads. */
+  private static final int MAX_DUE_LOADS = 1024;
+
   private record Item(String eventId, SaleTimes times) {}
 
   private static final Comparator<Item> ORDER =
@@ -74,13 +77,23 @@ final class SaleTimetable {
   }
 
   /** Returns the earliest due commands that fail {@code isOmitted}, one for each event. */
-  List<byte[]> getDueCommands(long wallTimeMillis, Predicate<byte[]> isOmitted) {
-    return items.stream()
-        .takeWhile(item -> item.times().getNextMillis() <= wallTimeMillis)
-        .map(item -> CommandCodec.encodeCommand(createCommand(item, wallTimeMillis)))
-        .filter(isOmitted.negate())
-        .limit(MAX_DUE_COMMANDS)
-        .toList();
+  List<byte[]> getDueCommands(
+      long wallTimeMillis, Predicate<byte[]> isOmitted, Predicate<String> isResident) {
+    List<byte[]> commands = new ArrayList<>();
+    int loadCount = 0;
+    for (Item item : items) {
+      if (item.times().getNextMillis() > wallTimeMillis
+          || commands.size() == MAX_DUE_COMMANDS
+          || loadCount == MAX_DUE_LOADS) {
+        break;
+      }
+      byte[] command = CommandCodec.encodeCommand(createCommand(item, wallTimeMillis));
+      if (!isOmitted.test(command)) {
+        commands.add(command);
+        loadCount += isResident.test(item.eventId()) ? 0 : 1;
+      }
+    }
+    return commands;
   }
 
   /** A sale whose closing is due as well never opens. */

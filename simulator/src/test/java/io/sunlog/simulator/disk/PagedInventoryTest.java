@@ -178,6 +178,23 @@ class PagedInventoryTest implements SnapshotReader {
     }
   }
 
+  /** OTHER-643: no hold expired until up to 32,768 events had been loaded and opened. */
+  @Test
+  void fewOpeningsOfEventsOnDiskAreDueAtOnce() throws IOException {
+    startReplica(disk);
+    for (int number = 0; number < 1500; number++) {
+      applyCommand(
+          new Command.CreateEvent("e" + number, List.of(new Section("a", 1, 0)), 0, false));
+      applyCommand(new Command.UpdateEvent("e" + number, 5000L, null, null));
+    }
+    assertThat(inventory.getTimetableCommands(5000, Set.of())).hasSize(1500);
+
+    saveSnapshot();
+    restartReplica();
+
+    assertThat(inventory.getTimetableCommands(5000, Set.of())).hasSize(1024);
+  }
+
   @Test
   void startFindsScheduledSalesWithoutLoadingTheirEvents() throws IOException {
     startReplica(disk);
