@@ -204,6 +204,8 @@ Bugs:
 - [HANG-80: a gateway keeps a proxy that reports the timeouts itself](hang-80-proxy-timeout-is-not-recorded.md)
 - [HANG-95: a gateway keeps a proxy that refuses all its requests](hang-95-gateway-keeps-refusing-proxy.md)
 - [HANG-103: answered reads keep a gateway at a proxy that refuses its writes](hang-103-reads-keep-refusing-proxy.md)
+- [HANG-170: plain gRPC stubs sustain an overload](hang-170-cancelled-backlog.md)
+- [HANG-171: HTTPS callers sustain an overload with their handshakes](hang-171-handshake-storm.md)
 - [CPU budgets for callers without a token or with a rate limit](cpu-budgets-at-the-edge.md)
 - [HANG-360: a replica accepted one connection in each poll](hang-360-one-accept-per-poll.md)
 - [HANG-366: a gateway's streams needed the feed's oldest record](hang-366-barrier-reads-oldest-record.md)

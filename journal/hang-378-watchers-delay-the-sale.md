@@ -1,11 +1,23 @@
 # HANG-378: 100,000 watchers delay the sale, and overload misses its targets
 
-**Open.** No fix has been attempted. **Found by** the [release's measurements](figures-of-0-1-0.md), and listed by a review (both models).
+**Fixed for watchers. Open for the overload's misses**, for which no fix has been attempted. **Found by** the [release's measurements](figures-of-0-1-0.md), and listed by a review (both models).
 
 **Symptom.** With 100,000 watchers the sale had a write p99 of 447 ms and 136,888 unknown outcomes. The run was void: its load generator was 61 ms late. At three times the capacity, [goodput](overload-goodput.md) fell to 63% in one run, against 80%, and recovery took 7 s in another, against 3 s.
 
-**Cause.** Not established: no run was profiled. The watchers share the gateways with the sale, and the 32 cores with the replicas and the load generator.
+**Cause.** The unknown outcomes [did not recur](edge-under-load.md#watchers) in one run before the fix, which still had a p99 of 167 ms, so their cause is an inference. Watchers had no lower priority than requests in two places:
+- The rotation's rate was fixed, whatever an update cost. In a busy sale most updates are snapshots, so the fan-out could take every client loop's whole time, and the cores of the other threads.
+- Each watcher may hold 32 KiB of the client memory whatever the others hold. Many slow ones could so reach the level at which a sale's larger connections are refused. This was found by reading.
 
-**Suggested fix.** Profile a valid run on separate machines first. Then try separate gateways for watchers, and one rule for exporting an overload.
+**Fix.** While a process has at least 16 requests in flight, streams take at most a quarter of each loop's elapsed time. Elapsed time includes waiting for a core, so they also yield on a saturated machine. Seat updates wait from five eighths of the client memory: after stalled connections are closed, and before requests are refused.
+The settled write p99 was 50 and 46 ms in two runs.
 
-**Test.** `PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is expected to fail. It needs a whole machine, and has been run only at 1% of its load, where its assertion holds. The overload's misses were single runs of `tools/overload.sh`, and have no test.
+| Option | Decision |
+|---|---|
+| A fixed share | Chosen. It is one sum, and needs no tuning. Only a quarter was run |
+| A share that follows the loop's lateness or its wait for a core | Not built. It would leave watchers the spare cores, but reacts only after requests have been delayed |
+| Refusing new watchers when a rotation is long | Not built. Each refusal costs a handshake and a retry. The cap of three quarters of the connections remains |
+
+**Cost.** With TLS, the watchers' delay p99 was 1.9 s against 1.6 s, in one pair. A gateway with too many watchers for its share now leaves them waiting, and after 6 s of silence they reconnect. Streams of the change feed have the same share.
+
+**Tests.** `FollowerGroupTest.followersTakeOnlyAShareOfTheTimeBesideRequestsAndAreAllServed` and `StreamHubTest.watchersWaitWhileTheRemainingMemoryIsNeededForRequests`.
+`PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is no longer expected to fail: its command had no unknown outcome on 32 cores. The overload's misses were single runs of `tools/overload.sh`, and have no test.

@@ -41,7 +41,6 @@ class PeakLoadTest(SystemTest):
     def test_writes_resume_within_5_s_of_a_restart_of_all_replicas(self):
         self.assert_writes_resume(TARGET_WRITE_GAP_MS)
 
-    @expect_failure("HANG-378")
     def test_100_000_watchers_cause_no_unknown_outcome(self):
         report = self.run_workload("watched-sale.yaml", "--gateways", 2, "--warm-up", 30,
                                    "--watchers", round(100_000 * RATE_SCALE))
