@@ -8,4 +8,6 @@
 
 **Fix.** A round ends at its 1,024th event on disk, as before. Only events in memory open in larger rounds.
 
+In one run of the tester's script, still on overloaded cores, all events opened in 19 s, and holds expired throughout, up to 3.2 s late. That is later than with 0.1.0, and was not traced.
+
 **Test.** `PagedInventoryTest.fewOpeningsOfEventsOnDiskAreDueAtOnce`.
