@@ -27,7 +27,7 @@ The wait for absent holders counts at most 200 ms for each heartbeat, so longer 
 `longerStallsOfSevenRestartedReplicasDoNotProlongTheWaitForAbsentHolders`, with stalls of about 400 ms, is expected to fail.
 The fix of HANG-60 does not change its 19 s, of which that wait alone takes about 9 s.
 
-## Stalls of 400 ms (fixed)
+## Stalls of 400 ms (an attempt, whose clock was reverted)
 
 The test has leases on, and every step of an election costs it one stall. No single change was enough. Simulated seconds until all seven had a write, for seeds 1 to 3:
 
@@ -49,6 +49,8 @@ Starting the vote during the wait was rejected by reading: a replica that is sti
 **Cost.** Stalls of all seven equal jumps of all their monotonic clocks, so any fix trusts those clocks more. One or two such jumps of up to 0.85 s count as before. Three or more, each under 1 s and on all seven machines during the 4 s, now shorten that wait by more than the 100 ms each that they did before.
 To end a promise early they must add up to 3.5 s within one second. Ten jumps on two machines could do that before, and still can. It takes at least three peers, so a cluster of up to five with only `e` running keeps the old rule.
 
-**What remains.** A heartbeat interval of over 1 s counts as a loss of contact, and each step still costs a stall. So stalls of all seven from about 0.5 s on still exceed the 10 s after a restart of all. That is now part of HANG-26's row.
+**What remains.** A heartbeat interval of over 1 s counts as a loss of contact, and each step still costs a stall. So even with this clock, stalls of all seven from about 0.5 s on exceed the 10 s after a restart of all.
+
+**Why the clock was reverted.** The wait guards against a rollback, so its cost is a sale that survives without it, and no fix of an outage may have that cost. 624b421b has the clock. The other two changes stay, and the test is expected to fail again.
 
 **A mistake in this fix.** In campaign seed 602030318, two restarted voters had just fetched the same entry. Each ranked itself first, skipped its pre-vote, and they split the term. Only a candidate whose log is unchanged since its start now skips it.

@@ -4,25 +4,15 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.peer.PeerView;
-import java.util.Arrays;
 
 /**
  * Measures for how long this replica could hear its peers since the clock's creation. That is the
  * capped clock's time, plus the stalls that it omits if both monotonic clocks and a peer's
  * heartbeats show them. So no jump of one machine's clocks counts.
- *
- * <p>One heartbeat shows only a part of a long stall. Such stalls count whole if they recur on an
- * election quorum's machines. See journal/hang-25-restart-of-seven.md.
  */
 final class VerificationClock {
   /** A longer interval between two heartbeats of a peer was a loss of contact. */
   private static final long MAX_HEARTBEAT_GAP_NANOS = 1000 * Timeouts.MILLISECOND;
-
-  /** The clocks of all machines may jump by this much together, and add no time. */
-  private static final long SHARED_JUMP_ALLOWANCE_NANOS = 1500 * Timeouts.MILLISECOND;
-
-  /** In a small cluster, an election quorum's clocks are too few to confirm a whole stall. */
-  private static final int MIN_CONFIRMING_PEER_COUNT = 3;
 
   private final ReplicaContext context;
   private final ReplicaContext.Stopwatch sinceStart;
@@ -35,9 +25,6 @@ final class VerificationClock {
   /** For each peer, the sum of its heartbeat intervals. Arrival times count a queue twice. */
   private final long[] peerNanos;
 
-  /** The same, without the bound for each heartbeat. */
-  private final long[] unboundedPeerNanos;
-
   private long stallNanos;
 
   VerificationClock(ReplicaContext context) {
@@ -49,7 +36,6 @@ final class VerificationClock {
     lastSentNanos = new long[bootIds.length];
     heartbeatCounts = new long[bootIds.length];
     peerNanos = new long[bootIds.length];
-    unboundedPeerNanos = new long[bootIds.length];
   }
 
   long getElapsedNanos() {
@@ -77,20 +63,9 @@ final class VerificationClock {
       return;
     }
     peerNanos[peer] += Math.min(gapNanos, maxGapNanos);
-    unboundedPeerNanos[peer] += gapNanos;
     long localNanos =
         Math.min(sinceStart.getElapsedNanos(), context.getTime().rawNanos() - startRawNanos);
     long confirmedNanos = Math.min(peerNanos[peer], localNanos);
-    long sharedNanos = Math.min(findQuorumNanos(), localNanos) - SHARED_JUMP_ALLOWANCE_NANOS;
-    stallNanos += Math.max(0, Math.max(confirmedNanos, sharedNanos) - getElapsedNanos());
-  }
-
-  /** Returns the time that the heartbeats of the other members of an election quorum span. */
-  private long findQuorumNanos() {
-    int peerCount =
-        Math.max(context.getMembership().getElectionQuorum() - 1, MIN_CONFIRMING_PEER_COUNT);
-    long[] sortedNanos = unboundedPeerNanos.clone();
-    Arrays.sort(sortedNanos);
-    return peerCount < sortedNanos.length ? sortedNanos[sortedNanos.length - peerCount] : 0;
+    stallNanos += Math.max(0, confirmedNanos - getElapsedNanos());
   }
 }

@@ -165,11 +165,9 @@ class CpuStarvationTest extends LivenessScenario {
     assertSevenReplicasResumeWrites(300);
   }
 
-  /**
-   * One peer's heartbeat shows at most 200 ms of the 4 s for which a start waits for absent
-   * holders.
-   */
+  /** A heartbeat shows at most 200 ms of the 4 s for which a start waits for absent holders. */
   @Test
+  @ExpectedToFail(value = "HANG-25", withExceptions = AssertionError.class)
   void longerStallsOfSevenRestartedReplicasDoNotProlongTheWaitForAbsentHolders() {
     assertSevenReplicasResumeWrites(450);
   }
