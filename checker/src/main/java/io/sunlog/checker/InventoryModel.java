@@ -37,6 +37,7 @@ public final class InventoryModel {
   public static final int LATEST_VERSION = 4;
 
   static final String BUDGET_REASON = "memory_budget_exceeded";
+  private static final long MAX_OVERSHOOT_BYTES = 12 << 20;
 
   private static final long MAX_SEATS_PER_EVENT = 10_000_000;
   private static final int MAX_GROUPS = 100_000;
@@ -237,7 +238,7 @@ public final class InventoryModel {
     if (rejection != null) {
       return rejection;
     }
-    if (event.group != null && exceedsMemory(listNeededEvents(write))) {
+    if (event.group != null && exceedsMemory(listNeededEvents(write), size.indexBytes())) {
       return createRejection(BUDGET_REASON);
     }
     ModelledSize previous = ModelledSize.measureEvent(event);
@@ -301,20 +302,25 @@ public final class InventoryModel {
   /** Returns the write's event, or all events of its group if that can limit the write. */
   private Set<String> listNeededEvents(Request write) {
     EventModel event = events.get(Requests.getEventId(write));
-    boolean addsSeats =
-        write.hasCreateHold()
-            || write.hasCreateOrder()
-            || write.hasExchangeSeats()
-            || write.hasTransferOrder();
-    return addsSeats && event != null && event.group != null && event.group.maxSeatsPerBuyer != 0
+    return addsSeats(write)
+            && event != null
+            && event.group != null
+            && event.group.maxSeatsPerBuyer != 0
         ? event.group.events.keySet()
         : Set.of(Requests.getEventId(write));
   }
 
-  private boolean exceedsMemory(Set<String> eventIds) {
+  private static boolean addsSeats(Request write) {
+    return write.hasCreateHold()
+        || write.hasCreateOrder()
+        || write.hasExchangeSeats()
+        || write.hasTransferOrder();
+  }
+
+  private boolean exceedsMemory(Set<String> eventIds, long addedBytes) {
     return eventIds.size() > 1
         && diskBudgetBytes != 0
-        && size.indexBytes() + sumEventBytes(eventIds) >= memoryBudgetBytes;
+        && addedBytes + sumEventBytes(eventIds) >= memoryBudgetBytes;
   }
 
   private Response executeTransaction(long index, long logTimeMillis, List<Request> writes) {
@@ -324,10 +330,13 @@ public final class InventoryModel {
       throw new IllegalArgumentException(
           "writes must be 1 to 100 writes that a transaction allows");
     }
+    boolean isExempt =
+        version >= 4
+            && writes.stream().noneMatch(write -> addsSeats(write) || write.hasBlockSeats());
     Set<String> neededIds = new HashSet<>();
     for (int ordinal = 0; ordinal < writes.size(); ordinal++) {
       neededIds.addAll(listNeededEvents(writes.get(ordinal)));
-      if (exceedsMemory(neededIds)) {
+      if (exceedsMemory(neededIds, isExempt ? -MAX_OVERSHOOT_BYTES : size.indexBytes())) {
         return createAbort(ordinal, createRejection(BUDGET_REASON));
       }
     }
@@ -446,7 +455,7 @@ public final class InventoryModel {
       return createRejection(BUDGET_REASON);
     }
     SeatLayout extended = new SeatLayout(sections, categories);
-    long excessBytes = event.computeGrowthBytes(extended) - (12 << 20);
+    long excessBytes = event.computeGrowthBytes(extended) - MAX_OVERSHOOT_BYTES;
     if (version >= 4
         && size.addSize(new ModelledSize(excessBytes, excessBytes, excessBytes))
             .reachesBudget(event.getModelledBytes(), memoryBudgetBytes, diskBudgetBytes)) {
