@@ -51,6 +51,6 @@ To end a promise early they must add up to 3.5 s within one second. Ten jumps on
 
 **What remains.** A heartbeat interval of over 1 s counts as a loss of contact, and each step still costs a stall. So even with this clock, stalls of all seven from about 0.5 s on exceed the 10 s after a restart of all.
 
-**Why the clock was reverted.** The wait guards against a rollback, so its cost is a sale that survives without it, and no fix of an outage may have that cost. 624b421b has the clock. The other two changes stay, and the test is expected to fail again.
+**Why the clock was reverted.** The wait guards against a rollback, so its cost is a sale that survives without it, and no fix of an outage may have that cost. An independent reviewer (a model) showed that loss with three steps of 0.8 s, which `ConnectedHolderTest.threeStepsOfAllClocksDoNotEndTheWaitForAbsentHolders` now guards. 624b421b has the clock. The other two changes stay, and the test is expected to fail again.
 
 **A mistake in this fix.** In campaign seed 602030318, two restarted voters had just fetched the same entry. Each ranked itself first, skipped its pre-vote, and they split the term. Only a candidate whose log is unchanged since its start now skips it.

@@ -64,7 +64,9 @@ The limit above had two parts, and only one has a price.
 **The other side's holders run: fixed.** Absent replicas were exempted after the last stored commit, so that they cannot outvote the only holder of the last entry. But the check ended there for everybody, and copies could outvote holders that ran and reported another digest.
 Those now count at every index, as do connected replicas that have yet to report. `copiesDoNotOutvoteRunningHoldersOfAnUnstoredCommit` failed before. It changes two replicas' reports in transit, since the simulator's monitors refuse a forked entry in a running replica's log.
 
-*Cost.* The confirmation waits for the digest of a connected replica that had the last entries. If a diverged replica has the longest log, the others no longer fence it by themselves: all wait until its directory is emptied.
+*Cost.* The confirmation waits for the digest of a connected replica that had the last entries. If two diverged replicas have the longest logs, the others no longer fence them by themselves: all wait until their directories are emptied.
+
+*A mistake in this fix.* At first one such replica was enough to stop the eight others, which an independent reviewer (a model) showed. An entry with one possible holder was never acknowledged, so it now blocks nothing: `oneDivergedReplicaWithTheLongestLogStopsNoOther`.
 
 **Two holders of the other side are absent: impossible** with progress on any seven.
 

@@ -36,7 +36,10 @@ final class OriginalVotes {
   boolean hasMajorityThrough(long maxIndex) {
     for (long end : supportingEnds) {
       long opposingCount = countAfter(end < commitIndex ? opposingEnds : presentOpposingEnds, end);
-      if (end < maxIndex && opposingCount > 0 && opposingCount >= countAfter(supportingEnds, end)) {
+      // An entry with one possible holder was not acknowledged.
+      boolean contested =
+          opposingCount > 0 && (end < commitIndex || countAfter(opposingEnds, end) > 1);
+      if (end < maxIndex && contested && opposingCount >= countAfter(supportingEnds, end)) {
         return false;
       }
     }

@@ -217,6 +217,19 @@ class ConnectedHolderTest extends CrashedHoldersScenario {
     assertSaleSurvives();
   }
 
+  @Test
+  void threeStepsOfAllClocksDoNotEndTheWaitForAbsentHolders() {
+    restartSeoulWithoutSale(SimulatedReplica::rollBackDisk);
+    for (int step = 0; step < 3; step++) {
+      cluster.runFor(ofMillis(700));
+      applyToReplicas(
+          replica -> replica.stepClocks(ofMillis(800), ofMillis(800)),
+          getReplicasExcept(TOKYO_1, TOKYO_2));
+    }
+    cluster.runFor(ofMillis(1500));
+    assertSaleSurvives();
+  }
+
   private void rollBackSeoulWithoutReboot(HolderFault fault) {
     startCluster();
     sellSeatAndKillHolders();

@@ -323,6 +323,27 @@ class LogComparisonTest extends Scenario {
     healAndCheckHistory();
   }
 
+  @Test
+  void oneDivergedReplicaWithTheLongestLogStopsNoOther() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    startCluster();
+    sellSeat(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(2));
+    network.isolateReplicas(TOKYO_1);
+    submitOrder(TOKYO_1, SEAT + 1);
+    cluster.runFor(ofMillis(50));
+    stopEarlierRelease();
+    network.rewriteMessagesFrom(
+        ReplicaSets.of(0),
+        message ->
+            message instanceof Message.StateOrigin origin
+                ? new Message.StateOrigin(~origin.stateDigest(), origin.log())
+                : message);
+    network.dropMessages(Messages.isTo(0).and(hasType(Message.StateOrigin.class)));
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+  }
+
   private void assertAllReplicasRun() {
     assertThat(IntStream.of(getAllReplicas())).allMatch(replica -> getReplica(replica).isRunning());
   }
