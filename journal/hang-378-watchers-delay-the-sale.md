@@ -8,8 +8,10 @@
 - The rotation's rate was fixed, whatever an update cost. In a busy sale most updates are snapshots, so the fan-out could take every client loop's whole time, and the cores of the other threads.
 - Each watcher may hold 32 KiB of the client memory whatever the others hold. Many slow ones could so reach the level at which a sale's larger connections are refused. This was found by reading.
 
-**Fix.** While a process has at least 16 requests in flight, streams take at most a quarter of each loop's elapsed time. Elapsed time includes waiting for a core, so they also yield on a saturated machine. Seat updates wait from five eighths of the client memory: after stalled connections are closed, and before requests are refused.
+**Fix.** While a process has at least 16 requests in flight, streams take at most a quarter of each loop's elapsed time. Elapsed time includes waiting for a core, so they also yield on a saturated machine.
 The settled write p99 was 50 and 46 ms in two runs.
+
+Those runs had a second change, which is reverted: seat updates waited from five eighths of the client memory. An independent tester (a model) held the memory above that with 11 slow downloads of a large snapshot, and every other watcher fell silent for 14 s at a time, heartbeats included. The second cause above, which no run has shown, therefore remains.
 
 | Option | Decision |
 |---|---|
@@ -19,5 +21,5 @@ The settled write p99 was 50 and 46 ms in two runs.
 
 **Cost.** With TLS, the watchers' delay p99 was 1.9 s against 1.6 s, in one pair. A gateway with too many watchers for its share now leaves them waiting, and after 6 s of silence they reconnect. Streams of the change feed have the same share.
 
-**Tests.** `FollowerGroupTest.followersTakeOnlyAShareOfTheTimeBesideRequestsAndAreAllServed` and `StreamHubTest.watchersWaitWhileTheRemainingMemoryIsNeededForRequests`.
+**Tests.** `FollowerGroupTest.followersTakeOnlyAShareOfTheTimeBesideRequestsAndAreAllServed` and `StreamHubTest.smallUpdatesContinueWhileOtherConnectionsHoldMostOfTheMemory`.
 `PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is no longer expected to fail: its command had no unknown outcome on 32 cores. The overload's misses were single runs of `tools/overload.sh`, and have no test.

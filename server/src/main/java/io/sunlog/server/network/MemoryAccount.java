@@ -118,14 +118,6 @@ public final class MemoryAccount {
         && !closed;
   }
 
-  /**
-   * Returns whether the connection may start output that can wait. Such output stops before
-   * requests are refused, but only after the point at which stalled connections are closed.
-   */
-  public boolean hasDeferrableCapacity() {
-    return getAvailableBytes() > memory.getLimitBytes() / 8;
-  }
-
   /** Returns whether the connection may open another call, which needs little memory. */
   public boolean hasCallCapacity() {
     return usedBytes <= GUARANTEED_BYTES || getAvailableBytes() > 0;

@@ -59,7 +59,7 @@ final class SeatWatcher extends Follower {
       }
       messages = List.of(view.heartbeat());
     }
-    int sentBytes = output.getAccount().hasDeferrableCapacity() ? trySendMessages(messages) : 0;
+    int sentBytes = trySendMessages(messages);
     if (sentBytes > 0) {
       resumeToken = null;
       index = view.position().index();

@@ -300,7 +300,7 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
 
   /** HANG-378: unsent updates could fill the memory, and then requests were refused or closed. */
   @Test
-  void watchersWaitWhileTheRemainingMemoryIsNeededForRequests() {
+  void smallUpdatesContinueWhileOtherConnectionsHoldMostOfTheMemory() {
     Output output = watchSeats("");
     loadEvent();
     waitUntil(() -> output.getIndex() == 10);
@@ -310,10 +310,8 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
     seatListeners.getFirst().applyChanges(createChanges(11, 1, SeatState.SEAT_STATE_HELD), 11);
     int stepCount = output.stepCount.get();
     waitUntil(() -> output.stepCount.get() > stepCount + 1 || output.getIndex() == 11);
-    assertThat(output.getIndex()).isEqualTo(10);
 
-    charge.setBytes(0);
-    waitUntil(() -> output.getIndex() == 11);
+    assertThat(output.getIndex()).isEqualTo(11);
   }
 
   private Output watchSeats(String resumeToken) {
