@@ -686,3 +686,4 @@ Bugs:
 - [Independent test of the protocol's fixes since 0.1.0](independent-test-of-the-protocol-fixes.md)
 - [Independent test of the storage fixes](independent-test-of-the-storage-fixes.md)
 - [Review of the fixes of LOSS-301 to 303, 311 and 262](review-of-the-watermark-and-restore-fixes.md)
+- [Independent tests around the outage fixes](independent-tests-of-the-outage-fixes.md)

@@ -10,5 +10,6 @@ Found by an independent tester of the clients (a model), on real processes.
 
 I thought that enough. Another independent tester (a model) then made both replicas of the nearest region hang, as one full NAT table would: 2 s and 6 s still exceed the topic's 5 s.
 So the second attempt also waits only 2 s, and for 10 s the client's new streams try such replicas last (`SilentEndpoints`). After an outage of the whole cluster, a stream can therefore start at a more distant replica.
+In a rerun with two such replicas, the topic that discovered them still timed out, and ended its watchers' streams once. The five later watchers were served.
 
 **Tests.** `SeatStreamFailoverTest.leavesASilentReplicaBeforeAGatewaysTimeout` and `nextStreamAvoidsAReplicaThatLeftOneUnanswered`.
