@@ -687,3 +687,4 @@ Bugs:
 - [Independent test of the storage fixes](independent-test-of-the-storage-fixes.md)
 - [Review of the fixes of LOSS-301 to 303, 311 and 262](review-of-the-watermark-and-restore-fixes.md)
 - [Independent tests around the outage fixes](independent-tests-of-the-outage-fixes.md)
+- [Review of the outage fixes](review-of-the-outage-fixes.md)

@@ -14,3 +14,15 @@ Writes now resume after 6 to 8 s. A machine with spare cores has no unknown outc
 
 **Tests.** `OutageQueueTest` and `ReplayPacingTest` fail without the fixes.
 `PeakLoadTest.test_writes_resume_within_10_s_of_a_restart_of_all_replicas` is no longer expected to fail, and its twin for 5 s is. Both need 32 idle cores. The first [passed there](figures-after-the-speed-changes.md#a-restart-of-all-replicas), and the second has not been run. Their workload on 22 busy cores met the 10 s, but had 25,778 unknown outcomes. The planned changes have no test.
+
+## After the outage fixes
+
+A replica now paces its waiting writes after an outage of over 2 s, which could have made this worse. Three alternating pairs ran `restart-at-peak.yaml` on 32 cores. All six were linearizable, and void: the host kept the cores waiting for 62 to 396 s in each.
+
+| | 575ea1f3 | ede1deb0 |
+|---|---|---|
+| Write outage, s | 7.6; 12.0; 8.8 | 9.5; 7.5; 9.9 |
+| Unknown outcomes | 0; 1,665,339; 131,245 | 226,037; 0; 467,231 |
+| CPU s per million operations | 74.8; 86.7; 76.1 | 76.1; 73.8; 76.5 |
+
+The commits do not differ by more than the runs do. But both are clearly worse than the published 6.3 s without an unknown outcome, so that result needs spare cores.

@@ -1,6 +1,6 @@
 # HANG-378: 100,000 watchers delay the sale, and overload misses its targets
 
-**Fixed for watchers. Open for the overload's misses**, for which no fix has been attempted. **Found by** the [release's measurements](figures-of-0-1-0.md), and listed by a review (both models).
+**The sale's latency beside watchers has improved, and its unknown outcomes did not recur, also before the change. Open for the overload's misses**, for which no fix has been attempted. **Found by** the [release's measurements](figures-of-0-1-0.md), and listed by a review (both models).
 
 **Symptom.** With 100,000 watchers the sale had a write p99 of 447 ms and 136,888 unknown outcomes. The run was void: its load generator was 61 ms late. At three times the capacity, [goodput](overload-goodput.md) fell to 63% in one run, against 80%, and recovery took 7 s in another, against 3 s.
 

@@ -95,7 +95,7 @@ Neither change suffices alone. On the same log, "holds" cut a replica's loads fr
 It also raised a sale's latency in `ColdWritesTest.writesThroughAllReplicasDelayNeitherASaleNorTheLeader` to 2.16 s, against a limit of 2, probably by evicting the sale's event before the large ones. The mild form passes that test.
 
 ### What is left
-**The change below is not in the product, and HANG-706 stays open.** It was ready only after the last change of code for this round. It more than doubles the goodput, but:
+**The change below is not in the product, and HANG-706 stays open.** It was ready only after the last full test run had started. It more than doubles the goodput, but:
 - None of its three runs ended without unknown outcomes, and one stayed below 80%.
 - The collector is the next limit. An exact account leaves it less room: up to 474 MiB were in use after a major collection, and 510 in a traced run, against 418 to 496 before. No replica ran out of memory, but that margin needs a longer test.
 - Even with heaps of 1 GiB, recovery took about 27 s.

@@ -87,6 +87,7 @@ All three have one cause, and the handover was removed, with its count of unfini
 **What remains is impossible.** The event is damaged on the former leader's disk and is not in its memory, and both other holders lose their disks.
 A record has its command's result, which depends on the event as it was before the command. Two runs can differ only in the damaged bytes, such as a seat that is free or held, and in later writes that only the lost disks recorded and that undo the difference.
 Every remaining disk is then equal, and the results differ. So no replica can compute the record. That takes damage to all three holders' disks. The commands themselves stay in the `discarded` file.
+That argument covers only the damaged event's records. The [review](review-of-the-outage-fixes.md) points out that the replay stops there, so later records of intact events are lost too. Computing those past the gap is left to try.
 
 **Tests.** In `FormerLeaderFeedTest`:
 

@@ -66,7 +66,7 @@ Those now count at every index, as do connected replicas that have yet to report
 
 *Cost.* The confirmation waits for the digest of a connected replica that had the last entries. If two diverged replicas have the longest logs, the others no longer fence them by themselves: all wait until their directories are emptied.
 
-*A mistake in this fix.* At first one such replica was enough to stop the eight others, which an independent reviewer (a model) showed. An entry with one possible holder was never acknowledged, so it now blocks nothing: `oneDivergedReplicaWithTheLongestLogStopsNoOther`.
+*A mistake in this fix.* At first one such replica was enough to stop the eight others, which an independent reviewer (a model) showed. An entry with one possible holder was never acknowledged, so it now blocks nothing: `oneDivergedReplicaWithTheLongestLogStopsNoOther`. The same test with two such replicas did not show the wait: writes resumed, with one of them as the leader. It only alters their reports in transit, so it may not represent a real fork.
 
 **Two holders of the other side are absent: impossible** with progress on any seven.
 

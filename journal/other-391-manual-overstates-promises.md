@@ -14,6 +14,7 @@ Running it event by event, once on trial and once in earnest, was rejected by re
 ## Where the system cannot keep the stronger text
 
 These three passages now say what the manual's other pages already did. No behaviour changed. An earlier independent review had found each of the limits sound.
+A [later one](review-of-the-outage-fixes.md) agrees with the arguments, but a corrected text is no fix. So the three stay known issues, as impossible.
 
 | The stronger text | Why no system keeps it |
 |---|---|

@@ -1,6 +1,6 @@
 # OTHER-401: a leader with a fast oscillator opens sales early
 
-**Fixed.** **Found by** an independent tester (a model), on three processes.
+**Partly fixed:** up to 10 ms remain, as `ownWallClockThatIsAsFastAsTheOscillatorDoesNotAdvanceTheTime` shows. The [review](review-of-the-outage-fixes.md) suggests ageing only a reading's first second at 90%. **Found by** an independent tester (a model), on three processes.
 
 **Symptom.** All wall clocks are right, the links are symmetric, and the leader's monotonic clocks run 10% fast. 53 of 60 sales opened early, by up to 81 ms, against none with correct clocks.
 

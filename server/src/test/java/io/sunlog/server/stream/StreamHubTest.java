@@ -298,7 +298,6 @@ class StreamHubTest implements StreamSource, StreamHub.FailureRecorder {
   @Override
   public void recordTimeout() {}
 
-  /** HANG-378: unsent updates could fill the memory, and then requests were refused or closed. */
   @Test
   void smallUpdatesContinueWhileOtherConnectionsHoldMostOfTheMemory() {
     Output output = watchSeats("");

@@ -80,6 +80,16 @@ class MedianWallClockTest {
   }
 
   @Test
+  @ExpectedToFail(value = "OTHER-401", withExceptions = AssertionError.class)
+  void ownWallClockThatIsAsFastAsTheOscillatorDoesNotAdvanceTheTime() {
+    recordReplies(1, 1, 0, 0, 0, 0);
+
+    // 100 ms have passed.
+    assertThat(clock.readMillis(TRUE_MILLIS + 110, createTime(110)))
+        .isLessThanOrEqualTo(TRUE_MILLIS + 100);
+  }
+
+  @Test
   void stepsOfTheOwnWallClockChangeAReadingsAgeByATenthAtMost() {
     recordReplies(0, 0, 0, 0, 0, 0);
 
