@@ -651,6 +651,7 @@ Bugs:
 - [The campaign's profile `outages`](campaign-profile-outages.md)
 - [A large campaign of outages, and HANG-603 (open)](large-campaign-of-outages.md)
 - [Scripts for HANG-261 and HANG-263](scripts-for-hang-261-and-263.md)
+- [The restore test asked a learner whether it was restored](restore-test-asked-a-learner.md)
 
 ## Reviews and independent tests
 

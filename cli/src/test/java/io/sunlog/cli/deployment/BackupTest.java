@@ -94,6 +94,9 @@ class BackupTest {
         SunlogClient client =
             restored.connectClient(replica, Transport.STREAM, restored.readCredentials("admin"));
         assertThat(readOwners(client)).isEqualTo(expectedOwners);
+        // A learner proxies those reads, and knows of the restore only after its catch-up.
+        assertThat(client.waitUntilReady(Duration.ofSeconds(60))).isTrue();
+        assertThat(client.getAdmin().getStatus().get().getValueOrThrow().getRestored()).isTrue();
       }
       SunlogClient client = restored.connectAdmin(Transport.HTTP);
       // Running clients follow only a restored cluster to a new id.
