@@ -19,7 +19,10 @@ public final class MedianWallClock {
   private static final long MAX_BOUND_AGE_NANOS = Timeouts.HEARTBEAT_INTERVAL_NANOS / 2;
 
   /** The own clock counts as wrong if it leads the estimated median by more. */
-  private static final long MAX_OWN_LEAD_MILLIS = 20;
+  private static final long MAX_OWN_LEAD_MILLIS = 30;
+
+  /** What a reading loses in its first second, in which it ages at the least rate of a clock. */
+  private static final long INITIAL_LOSS_MILLIS = 100;
 
   /** The local oscillator and wall clock may together be faster than real time by this part. */
   private static final int RATE_TOLERANCE_DIVISOR = 1000;
@@ -33,14 +36,16 @@ public final class MedianWallClock {
           || Math.abs(arrival.bootNanos() - previous.arrival.bootNanos()) >= maxAgeNanos;
     }
 
-    /** The own wall clock corrects a fast oscillator, as far as an oscillator can be fast. */
+    /**
+     * The own wall clock can be as fast as the oscillator, so it corrects only an old reading's
+     * age.
+     */
     long extrapolateMillis(long presentOwnMillis, ReplicaTime now) {
       long ageNanos = now.cappedNanos() - arrival.cappedNanos();
-      return wallTimeMillis
-          + Math.clamp(
-              presentOwnMillis - ownMillis,
-              ageNanos / 100 * ReplicaTime.MIN_RATE_PERCENT / Timeouts.MILLISECOND,
-              (ageNanos - ageNanos / RATE_TOLERANCE_DIVISOR) / Timeouts.MILLISECOND);
+      long minAgeMillis = ageNanos / 100 * ReplicaTime.MIN_RATE_PERCENT / Timeouts.MILLISECOND;
+      long maxAgeMillis = (ageNanos - ageNanos / RATE_TOLERANCE_DIVISOR) / Timeouts.MILLISECOND;
+      long ageMillis = Math.min(presentOwnMillis - ownMillis, maxAgeMillis);
+      return wallTimeMillis + Math.max(minAgeMillis, ageMillis - INITIAL_LOSS_MILLIS);
     }
   }
 
@@ -83,15 +88,17 @@ public final class MedianWallClock {
     long[] lowerBounds = new long[fastestReadings.length];
     long[] midpoints = new long[fastestReadings.length];
     for (int replica = 0; replica < fastestReadings.length; replica++) {
-      Reading reading = fastestReadings[replica];
+      Reading fastest = fastestReadings[replica];
+      Reading latest = latestReadings[replica];
       if (replica == self) {
         lowerBounds[replica] = ownMillis;
         midpoints[replica] = ownMillis;
-      } else if (reading != null) {
-        lowerBounds[replica] = readLowerBound(replica, ownMillis, now);
+      } else if (fastest != null && latest != null) {
+        long roundTripNanos = Math.min(fastest.roundTripNanos(), latest.roundTripNanos());
+        lowerBounds[replica] = latest.extrapolateMillis(ownMillis, now);
         midpoints[replica] =
-            reading.extrapolateMillis(ownMillis, now)
-                + reading.roundTripNanos() / 2 / Timeouts.MILLISECOND;
+            Math.max(lowerBounds[replica], fastest.extrapolateMillis(ownMillis, now))
+                + roundTripNanos / 2 / Timeouts.MILLISECOND;
       }
     }
     long lowerMillis = selectMedian(lowerBounds);

@@ -59,7 +59,7 @@ class MedianWallClockTest {
   }
 
   @Test
-  void ownWallClockThatIsAsFastAsTheOscillatorAdvancesTheTimeByOneIntervalsErrorAtMost() {
+  void oldFastestReadingDoesNotAdvanceTheTimeIfBothOwnClocksAreFast() {
     long leadMillis = 60_000;
     for (int millis = 0; millis <= 800; millis += 100) {
       ReplicaTime now = createTime(millis * 11L / 10);
@@ -76,11 +76,10 @@ class MedianWallClockTest {
     }
 
     assertThat(clock.readMillis(TRUE_MILLIS + leadMillis + 990, createTime(990)))
-        .isBetween(TRUE_MILLIS + 890, TRUE_MILLIS + 910);
+        .isBetween(TRUE_MILLIS + 890, TRUE_MILLIS + 900);
   }
 
   @Test
-  @ExpectedToFail(value = "OTHER-401", withExceptions = AssertionError.class)
   void ownWallClockThatIsAsFastAsTheOscillatorDoesNotAdvanceTheTime() {
     recordReplies(1, 1, 0, 0, 0, 0);
 
@@ -90,13 +89,28 @@ class MedianWallClockTest {
   }
 
   @Test
+  void correctClocksAreLateByATenthOfAHeartbeatIntervalAtMost() {
+    for (int millis = 0; millis <= 900; millis += 100) {
+      ReplicaTime now = createTime(millis);
+      for (int peer = 1; peer < 5; peer++) {
+        // The first reply is the fastest.
+        long sentNanos = now.bootNanos() - 100 * Timeouts.MILLISECOND - millis;
+        clock.recordReply(peer, TRUE_MILLIS + millis - 50, sentNanos, TRUE_MILLIS + millis, now);
+      }
+
+      assertThat(clock.readMillis(TRUE_MILLIS + millis + 100, createTime(millis + 100)))
+          .isBetween(TRUE_MILLIS + millis + 90, TRUE_MILLIS + millis + 100);
+    }
+  }
+
+  @Test
   void stepsOfTheOwnWallClockChangeAReadingsAgeByATenthAtMost() {
     recordReplies(0, 0, 0, 0, 0, 0);
 
-    assertThat(clock.readMillis(TRUE_MILLIS + 3_600_000, createTime(1000)))
-        .isEqualTo(TRUE_MILLIS + 999);
-    assertThat(clock.readMillis(TRUE_MILLIS - 3_600_000, createTime(1000)))
-        .isEqualTo(TRUE_MILLIS + 900);
+    assertThat(clock.readMillis(TRUE_MILLIS + 3_600_000, createTime(10_000)))
+        .isEqualTo(TRUE_MILLIS + 9890);
+    assertThat(clock.readMillis(TRUE_MILLIS - 3_600_000, createTime(10_000)))
+        .isEqualTo(TRUE_MILLIS + 9000);
   }
 
   @Test
