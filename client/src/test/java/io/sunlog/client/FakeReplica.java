@@ -56,6 +56,7 @@ final class FakeReplica implements AutoCloseable {
 
   volatile Function<ReadLogRequest, List<Response>> feedHandler = request -> List.of();
   volatile List<Response> seatResponses = List.of(OK);
+  volatile List<Response> backupResponses = List.of();
   volatile long commitIndex;
   volatile boolean ready = true;
 
@@ -108,6 +109,10 @@ final class FakeReplica implements AutoCloseable {
               seatStreamCount.incrementAndGet();
               seatResponses.forEach(responses::onNext);
             }));
+    service.addMethod(
+        SunlogGrpc.getStreamBackupMethod(),
+        ServerCalls.asyncServerStreamingCall(
+            (request, responses) -> backupResponses.forEach(responses::onNext)));
     for (var method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         String name = method.getBareMethodName().replaceAll("(?<=.)([A-Z])", "_$1");
@@ -162,7 +167,7 @@ final class FakeReplica implements AutoCloseable {
   }
 
   private void receiveRequest(Request request, Consumer<Response> responder) {
-    var unused = resumption.thenRun(() -> handleRequest(request, responder));
+    var _ = resumption.thenRun(() -> handleRequest(request, responder));
   }
 
   private void handleRequest(Request request, Consumer<Response> responder) {
