@@ -32,3 +32,5 @@ Each took one term. A vote must be on its disk, behind the write in progress, so
 If all disks are that slow, the candidate's own write precedes the voters', and an election takes about four writes. With 5 to 7 s on all of eight, one run had no leader after 50 s, as candidates preempt each other before they ask for votes.
 
 **Test:** `NeededDiskTest.electionWaitsForTheVoteOfASlowDisk`.
+
+The case of all disks is part of the known issue HANG-377. `NeededDiskTest.writesResumeAlthoughAWriteOfEveryDiskTakesFourSeconds` is expected to fail, and no fix was attempted.

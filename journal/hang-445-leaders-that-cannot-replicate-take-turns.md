@@ -21,7 +21,7 @@ The first version was wrong twice. The former leader still knew its failed succe
 
 **Tests:** `BlackHoleTest.twoReplicasThatCannotReplicateDoNotTakeTurnsAsLeader` and `leaderThatHasResignedDoesNotFollowItsFailedSuccessor`.
 
-## HANG-446 stays open
+## HANG-446, which was [fixed later](hang-446-resigned-leader-gets-a-second-turn.md)
 
 Each such replica still leads once, for 2 or 3 s, as nothing shows its fault before that. A restarted voter can add a third turn: it fetches the successor's entries in fragments, so that one commits on three replicas, which ends its predecessor's wait. Writes then resume after 12 s.
 `BlackHoleTest.writesResumeBesideTwoLeadersThatCannotReplicateAndARestartedVoter` is the expected failure. A probe of a candidate's data lane before its pre-vote would end it, and was not built.

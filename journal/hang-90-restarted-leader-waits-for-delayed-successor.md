@@ -11,7 +11,7 @@ The fetch of the entries then takes a round trip of 8.4 s.
 **Fix.** None was attempted. The [argument of HANG-35](hang-35-restarted-voter-waits-for-slow-holder.md#why-the-rest-stays-open) applies: with 3 replicas, the two could have committed those entries before a rollback.
 The rejection protects against a reverted leader's forked log.
 
-**Tests.** `CampaignTest.restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedSuccessor` is expected to fail. It runs the seed, so a change of the schedule can make it pass without a fix.
+**Tests.** `CampaignTest.restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedSuccessor` was the first expected failure. It ran the seed, so a change of the schedule could make it pass without a fix. `SlowHolderTest.restartedLeaderDoesNotWaitForItsUnsyncedEntryAtADelayedFollower` has replaced it.
 Three scripted scenarios with 9 replicas did not reproduce the wait.
 
 ## An attempt: send only what the leader has synced

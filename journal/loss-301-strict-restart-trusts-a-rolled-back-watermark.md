@@ -21,3 +21,9 @@ A snapshot from the first second or two on the other machine still passes.
 **Cost.** With `strict_restart` and a runtime directory on a disk, every start waits as one after a reboot does. The default settings are unaffected.
 
 **Tests.** `ExternalWatermarkTest.watermarkOnADiskExposesARollbackButExcludesNone` and `watermarkExcludesNoRollbackAfterARunOnAnotherMachine`; `WatermarkTest.test_strict_restart_after_a_rollback_of_the_volume_and_the_runtime_directory` on real processes.
+
+## What remains
+
+A [review](review-of-the-bug-round.md) found that the limit above had no known issue, and is wider: any snapshot from the replica's last moment on the former machine passes too, however long it then ran elsewhere.
+The directory and the watermark equal those of a plain restart, so only the second option above ends it, at its cost.
+`ExternalWatermarkTest.watermarkDoesNotValidateASnapshotFromBeforeARunOnAnotherMachine` is expected to fail. It shows the verdict that ends the strict wait; the lost sale was not staged.

@@ -28,3 +28,6 @@ Two cases are not covered. `recover` beside three replaced processes that still 
 
 `WitnessFailureTest.replacementOfAnUnreachableWitnessEndsNoGrant` has an empty, a copied and an old directory, and all three fail without the fix.
 Two further tests there cover the unverified restart and the recovery. The models `grant-new-*` have the replacement and each missing rule.
+
+A [review](review-of-the-bug-round.md) gave the two uncovered cases a known issue. `WitnessFailureTest.currentVolumeCloneOfAnUnreachableWitnessEndsNoGrant` is expected to fail: the sale succeeds beside the open grant.
+To the other six, that run equals `lossOfAllWitnessesStopsOnlyWritesToTheirEventsUntilOneReturns`, in which it must. The recovery's case has no test.

@@ -132,6 +132,18 @@ class ExternalWatermarkTest {
     }
   }
 
+  /** A valid watermark ends the wait of {@code strict_restart}. */
+  @Test
+  @ExpectedToFail(value = "LOSS-301", withExceptions = AssertionError.class)
+  void watermarkDoesNotValidateASnapshotFromBeforeARunOnAnotherMachine() throws IOException {
+    MemoryFileSystem snapshot = volume.copy();
+    Storage elsewhere = openStorage(volume.copy(), new MemoryFileSystem(3));
+
+    writeLog(elsewhere, createVoter(1, 1), createEntries(13, 14));
+
+    assertThat(recoverState(snapshot).watermarkValid()).isFalse();
+  }
+
   @Test
   void learnerDoesNotOutdateTheWatermark() throws IOException {
     Metadata learner = createLearner(1);

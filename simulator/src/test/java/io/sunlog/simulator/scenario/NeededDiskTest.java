@@ -42,6 +42,17 @@ class NeededDiskTest extends LivenessScenario {
   }
 
   @Test
+  @ExpectedToFail(value = "HANG-377", withExceptions = AssertionError.class)
+  void writesResumeAlthoughAWriteOfEveryDiskTakesFourSeconds() {
+    startCluster();
+    setWriteTime(ofSeconds(4), getAllReplicas());
+
+    getReplica(TOKYO_1).killProcess();
+
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+  }
+
+  @Test
   void hungVoterCausesOneTermAndDelaysNoQuorumWithoutIt() {
     startCluster();
     getReplica(VIRGINIA_2).hangDisk();

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the loss of a grant's witnesses may cost its writes, on default settings. */
 class WitnessFailureTest extends GrantScenario {
@@ -158,6 +159,25 @@ class WitnessFailureTest extends GrantScenario {
     getReplica(HOLDER).resumeProcess();
     assertWritesResume(TOKYO_1, DISTANT_WITNESS);
     healAndCheckHistory();
+  }
+
+  /** The frozen witnesses equal three that still answer reads, and the start equals a clone's. */
+  @Test
+  @ExpectedToFail(value = "WRONG-322", withExceptions = AssertionError.class)
+  void currentVolumeCloneOfAnUnreachableWitnessEndsNoGrant() {
+    startClusterWithGrant();
+    SimulatedReplica witness = getReplica(DISTANT_WITNESS);
+    network.isolateReplicas(HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    applyToReplicas(SimulatedReplica::freezeMachine, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    witness.rollBackDisk(witness.copyDisk());
+    cluster.runFor(ofSeconds(1));
+    network.healAllLinks();
+
+    witness.restartProcess();
+    Call sale = submitOrder(TOKYO_1, SEAT);
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(sale.isOk()).as("the sale beside the open grant").isFalse();
   }
 
   @Test
