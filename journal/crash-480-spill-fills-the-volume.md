@@ -34,7 +34,7 @@ These were weighed by reasoning. The first fix had rejected the last one because
 - If even the smallest feed would not fit, each snapshot vacates its least used files until it does, down to 9/8 S.
 - No part spills twice beside one overdue snapshot. Queries load nothing while it is saved, and no entry is queued behind a capture before the replica knows whether it is overdue.
 
-The peak is then 9/8 S, a spill of S and the first fix's S/8, and S: 81% of the volume. A snapshot that a peer is fetching can still keep its files beside those.
+The peak is then 9/8 S, a spill of S and the first fix's S/8, and S: 81% of the volume.
 
 One replica with a heap of 256 MiB on a volume of 512 MiB, at the budget, ran nine batches of check-ins that changed 11 to 100% of the pages. The machine was overloaded, and the batches became entries of varying sizes, so the spills differ.
 
@@ -49,7 +49,23 @@ No replica stopped in these runs, so they show the margin and not the crash. The
 **Costs.** The feed's size limit falls from a stored state of about a tenth of the volume instead of an eighth. From about a fifth, snapshots copy more: up to eight bytes for each changed one.
 Each capture lets the execution queue run empty once.
 
+## A snapshot that a peer is fetching
+A [reviewer](review-of-the-outage-fixes.md) noted that its files come on top of the 81%. The log's limit bounds how old such a snapshot can be, but always allows the previous one, whose files stayed until the next save had ended.
+With the previous snapshot in transfer, the test of one entry's spill filled its volume during a save. Only storage was run, not real processes.
+
+| Option | Why not |
+|---|---|
+| Keep it only if the sum has room for the worst spill | At the disk budget it never has, so every save would interrupt every transfer, although most saves write little |
+| Reserve room for it | Each of eight peers can fetch another snapshot |
+| **It is a pin, as a backup's files are** | Chosen. It stays until the volume is nearly full. The peer then gets a refusal, and resumes with the latest snapshot |
+
+Pins had a related defect. Only the maintenance ended them, every 100 ms, and a save by the size of its predecessor. A spill or an unusually large save can use the reserve of 48 MiB sooner.
+Now the spill, the save and an incoming snapshot check the free space as they write, and the estimate is gone.
+
+**Cost.** With less than 5% free (48 MiB to 1 GiB), each save interrupts the transfers of earlier snapshots, also if another program has filled the volume. While a pin keeps obsolete files, those writers read the free space once for each 256 KiB or spilled part.
+
 ## Tests
+`VolumeSharesTest.transferKeepsItsSnapshotUntilAWriteNeedsTheSpace`, `PagedInstallTest.snapshotOfATransferIsKeptOnlyIfTheVolumeHasRoom`,
 `SpillTest.entriesWaitForASnapshotWhileTheSpillExceedsItsShareOfTheVolume`, `VolumeSharesTest.feedLeavesRoomForASpillOfAPagedState` and `PagedApplierTest`.
 
 `SpillTest.entryThatChangesEveryOrderFitsTheVolumeOfTheBudget` fills its volume without the fix. It **replaces** the expected failure `oneEntrySpillsNoMoreThanItsShareOfTheVolume`, which this fix does not pass.

@@ -51,7 +51,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -147,10 +146,8 @@ final class RunningNode implements SunlogNode {
             configuration.feedRetention(), directory::getTotalSpace, directory::getUsableSpace);
     String stateMachineName = StateMachineGuard.getValidName(factory);
     FileSystem fileSystem = LocalFileSystem.open(configuration.dataDirectory());
-    AtomicLong spilledBytes = new AtomicLong();
-    StateLoader loader =
-        new StateLoader(
-            factory, configuration.limits(), SpillFiles.inDataDirectory(fileSystem, spilledBytes));
+    SpillFiles spillFiles = SpillFiles.inDataDirectory(fileSystem);
+    StateLoader loader = new StateLoader(factory, configuration.limits(), spillFiles);
     var guard =
         new StateMachineGuard(
             "data directory " + fileSystem.getPath(""),
@@ -165,7 +162,7 @@ final class RunningNode implements SunlogNode {
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),
             guard.wrapReader(loader));
     storage.setFeedSizeLimit(feedSizeLimit);
-    storage.setSpilledBytes(spilledBytes::get);
+    storage.setSpillFiles(spillFiles);
     if (factory instanceof FeedKeySource keySource) {
       storage.setFeedKeySource(keySource);
     }

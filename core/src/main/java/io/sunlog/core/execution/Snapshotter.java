@@ -204,13 +204,12 @@ public final class Snapshotter {
     }
   }
 
-  private void deleteOldSnapshots(Stream<Long> keptIndexes) {
-    Stream<Long> pagedIndexes =
-        applier.getLoads().getPager() == null ? Stream.empty() : Stream.of(pagedIndex);
+  private void deleteOldSnapshots(Stream<Long> transferIndexes) {
     context.submitDiskRequest(
         new DiskRequest.DeleteSnapshots(
             checkpoints.getLast().getIndex(),
-            Stream.concat(keptIndexes, pagedIndexes).collect(Collectors.toUnmodifiableSet())));
+            applier.getLoads().getPager() == null ? Set.of() : Set.of(pagedIndex),
+            transferIndexes.collect(Collectors.toUnmodifiableSet())));
   }
 
   /** Without a new entry, the snapshot replaces the latest one, which may refer to damage. */

@@ -1,6 +1,7 @@
 package io.sunlog.node.storage;
 
 import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.disk.SnapshotReader;
 import io.sunlog.core.model.disk.UnsupportedVersionException;
 import io.sunlog.core.model.log.LogPosition;
@@ -35,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The snapshots: manifests, and the data files that they share. A data file is durable before a
  * manifest names it, and is deleted only when no durable manifest does. Only {@link #readChunk},
- * {@link #requireFullVerification}, {@link #deleteUnusedManifests}, {@link #getObsoleteFiles} and
- * {@link #computeUsage} may run concurrently with the other methods.
+ * {@link #requireFullVerification}, {@link #deleteUnusedManifests}, {@link #getObsoleteFiles},
+ * {@link #revokePins} and {@link #computeUsage} may run concurrently with the other methods.
  */
 final class SnapshotStore implements Closeable {
 
@@ -53,6 +54,11 @@ final class SnapshotStore implements Closeable {
   /** A paged state may still read a snapshot that another with the same index has replaced. */
   private final List<SnapshotManifest> replacedManifests = new ArrayList<>();
 
+  /**
+   * The snapshots that only a peer's transfer needs, by index. Only these pins keep their files.
+   */
+  private final Map<Long, SnapshotPin> transferPins = new HashMap<>();
+
   private final Set<Long> damagedFileNumbers = ConcurrentHashMap.newKeySet();
   private final ObsoleteDataFiles obsoleteFiles;
   private final ArrayDeque<SnapshotDataFile> scrubQueue = new ArrayDeque<>();
@@ -60,7 +66,6 @@ final class SnapshotStore implements Closeable {
   private final IncomingSnapshot incoming;
   private long lastFileNumber;
   private long scrubOffset;
-  private long lastWrittenBytes;
 
   /** The data files of the snapshots that the last deletion has kept. */
   private volatile long keptFileBytes;
@@ -131,11 +136,6 @@ final class SnapshotStore implements Closeable {
         logBytes);
   }
 
-  /** Returns the size of the data file that the last save has written. */
-  long getLastWrittenBytes() {
-    return lastWrittenBytes;
-  }
-
   private SnapshotDescriptor openSnapshot(long index, boolean verifiesContent) throws IOException {
     String name = FileKind.SNAPSHOT.getName(index);
     SnapshotManifest manifest;
@@ -192,16 +192,20 @@ final class SnapshotStore implements Closeable {
 
   /**
    * The snapshot's data files get at most {@code maxUnusedBytes} besides its content. {@code
-   * logLimitBytes} is only passed on.
+   * logLimitBytes} is only passed on. {@code growthListener} runs while the new data file grows.
    */
   DiskEvent.SnapshotSaved saveSnapshot(
-      LogPosition position, Snapshot content, long maxUnusedBytes, long logLimitBytes)
+      LogPosition position,
+      Snapshot content,
+      long maxUnusedBytes,
+      long logLimitBytes,
+      GrowthListener growthListener)
       throws IOException {
     long fileNumber = ++lastFileNumber;
     scrubSharedFiles();
     StoredParts saved;
     try (TemporaryFile file =
-        new TemporaryFile(fileSystem, FileKind.SNAPSHOT_DATA.getName(fileNumber))) {
+        new TemporaryFile(fileSystem, FileKind.SNAPSHOT_DATA.getName(fileNumber), growthListener)) {
       saved =
           storedParts.writeNextSnapshot(
               file,
@@ -210,7 +214,6 @@ final class SnapshotStore implements Closeable {
               content.getParts(),
               Set.copyOf(damagedFileNumbers),
               maxUnusedBytes);
-      lastWrittenBytes = file.getSize();
     }
     SnapshotContent stored = publishManifest(saved.getManifest());
     if (content instanceof PagedSnapshot paged) {
@@ -270,8 +273,22 @@ final class SnapshotStore implements Closeable {
     return true;
   }
 
-  void deleteSnapshots(long beforeIndex, Set<Long> keptIndexes) throws IOException {
-    snapshots.headMap(beforeIndex).keySet().retainAll(keptIndexes);
+  synchronized void deleteSnapshots(DiskRequest.DeleteSnapshots request) throws IOException {
+    long beforeIndex = request.beforeIndex();
+    Set<Long> neededIndexes = new HashSet<>(request.keptIndexes());
+    neededIndexes.addAll(request.transferIndexes());
+    snapshots.headMap(beforeIndex).keySet().retainAll(neededIndexes);
+    closeUnusedTransferPins();
+    snapshots
+        .headMap(beforeIndex)
+        .forEach(
+            (index, content) -> {
+              if (!request.keptIndexes().contains(index) && !transferPins.containsKey(index)) {
+                SnapshotPin pin = obsoleteFiles.createPin();
+                pin.restrictTo(List.of(content.getRange()));
+                transferPins.put(index, pin);
+              }
+            });
     replacedManifests.removeIf(manifest -> !snapshots.containsKey(manifest.getPosition().index()));
     if (!snapshots.containsKey(storedParts.getManifest().getPosition().index())) {
       storedParts = StoredParts.createEmpty();
@@ -280,11 +297,23 @@ final class SnapshotStore implements Closeable {
     deleteUnusedFiles();
   }
 
+  /** Ends the peers' transfers of old snapshots, and the other pins that keep obsolete files. */
+  synchronized void revokePins() throws IOException {
+    snapshots.keySet().removeAll(transferPins.keySet());
+    closeUnusedTransferPins();
+    obsoleteFiles.deleteReleasedFiles(/* revokesPins= */ true);
+  }
+
   /** Deletes the manifests that are not available, and then the data files that none names. */
-  void deleteUnusedFiles() throws IOException {
+  synchronized void deleteUnusedFiles() throws IOException {
     deleteUnusedManifests(fileSystem.listFiles());
     Map<Long, SnapshotDataFile> keptFiles = new HashMap<>(storedParts.getManifest().getFiles());
-    snapshots.values().forEach(content -> keptFiles.putAll(content.getManifest().getFiles()));
+    snapshots.forEach(
+        (index, content) -> {
+          if (!transferPins.containsKey(index)) {
+            keptFiles.putAll(content.getManifest().getFiles());
+          }
+        });
     replacedManifests.forEach(manifest -> keptFiles.putAll(manifest.getFiles()));
     Set<Long> usedNumbers = new HashSet<>(keptFiles.keySet());
     usedNumbers.addAll(incoming.getFileNumbers());
@@ -312,10 +341,24 @@ final class SnapshotStore implements Closeable {
     TemporaryFile.publishFile(fileSystem, manifest.getName(), manifest.encodeFile());
     SnapshotContent content = new SnapshotContent(fileSystem, manifest, damagedFileNumbers);
     SnapshotContent replaced = snapshots.put(manifest.getPosition().index(), content);
-    if (replaced != null && replaced.isPaged()) {
+    SnapshotPin pin = transferPins.remove(manifest.getPosition().index());
+    if (pin != null) {
+      pin.close();
+    } else if (replaced != null && replaced.isPaged()) {
       replacedManifests.add(replaced.getManifest());
     }
     return content;
+  }
+
+  /** Releases the files of the transfers' unavailable snapshots, after deleting their manifests. */
+  private void closeUnusedTransferPins() throws IOException {
+    for (long index : List.copyOf(transferPins.keySet())) {
+      if (!snapshots.containsKey(index)) {
+        fileSystem.deleteFile(FileKind.SNAPSHOT.getName(index));
+        fileSystem.syncDirectory();
+        Objects.requireNonNull(transferPins.remove(index)).close();
+      }
+    }
   }
 
   private static byte[] encodeChunk(SnapshotContent source, long offset, int maxBytes)

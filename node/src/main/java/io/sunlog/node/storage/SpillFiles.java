@@ -14,25 +14,19 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link SpillFile} of each paged state. */
-public final class SpillFiles {
-  private SpillFiles() {}
+public final class SpillFiles implements Supplier<SpillFile> {
+  private final FileSystem directory;
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final AtomicLong totalBytes = new AtomicLong();
+  private volatile GrowthListener growthListener = GrowthListener.NONE;
 
-  /** Returns the source of a replica's files, which the next start of {@code directory} deletes. */
-  public static Supplier<SpillFile> inDataDirectory(FileSystem directory) {
-    return inDataDirectory(directory, new AtomicLong());
+  private SpillFiles(FileSystem directory) {
+    this.directory = directory;
   }
 
-  /** Also keeps the sum of the files' sizes in {@code totalBytes}. */
-  public static Supplier<SpillFile> inDataDirectory(FileSystem directory, AtomicLong totalBytes) {
-    AtomicLong lastNumber = new AtomicLong();
-    return () ->
-        new NamedFile(
-            directory,
-            totalBytes,
-            FileKind.SNAPSHOT.getName()
-                + "spill-"
-                + lastNumber.incrementAndGet()
-                + FileKind.TEMPORARY_SUFFIX);
+  /** Returns the source of a replica's files, which the next start of {@code directory} deletes. */
+  public static SpillFiles inDataDirectory(FileSystem directory) {
+    return new SpillFiles(directory);
   }
 
   /** Returns the source of an offline tool's files, which end with its process at the latest. */
@@ -40,17 +34,31 @@ public final class SpillFiles {
     return UnlinkedFile::new;
   }
 
+  @Override
+  public SpillFile get() {
+    return new NamedFile(
+        FileKind.SNAPSHOT.getName()
+            + "spill-"
+            + lastNumber.incrementAndGet()
+            + FileKind.TEMPORARY_SUFFIX);
+  }
+
+  long getTotalBytes() {
+    return totalBytes.get();
+  }
+
+  /** {@code listener} runs before each write that extends a file. */
+  void setGrowthListener(GrowthListener listener) {
+    growthListener = listener;
+  }
+
   /** Each call opens the file, because the interrupt of a backup's thread closes its channel. */
-  private static final class NamedFile implements SpillFile {
-    private final FileSystem directory;
+  private final class NamedFile implements SpillFile {
     private final String name;
-    private final AtomicLong totalBytes;
     private final AtomicLong sizeBytes = new AtomicLong();
     private volatile boolean exists;
 
-    NamedFile(FileSystem directory, AtomicLong totalBytes, String name) {
-      this.totalBytes = totalBytes;
-      this.directory = directory;
+    NamedFile(String name) {
       this.name = name;
     }
 
@@ -64,6 +72,9 @@ public final class SpillFiles {
       try (FileSystem.File file = exists ? directory.openFile(name) : directory.createFile(name)) {
         exists = true;
         long addedBytes = Math.max(0, position + source.remaining() - sizeBytes.get());
+        if (addedBytes > 0) {
+          growthListener.handleGrowth();
+        }
         sizeBytes.addAndGet(addedBytes);
         totalBytes.addAndGet(addedBytes);
         file.write(source, position);

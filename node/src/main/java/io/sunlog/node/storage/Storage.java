@@ -160,7 +160,8 @@ public final class Storage implements Closeable {
           feed.loadLogTimes();
           feed.loadSkippedIndexes();
           feed.applyRetention();
-          snapshots.getObsoleteFiles().deleteReleasedFiles(volume.isNearlyFull(0));
+          snapshots.getObsoleteFiles().deleteReleasedFiles(/* revokesPins= */ false);
+          revokePinsIfNearlyFull();
           // A deletion precedes the allocation, which may need its space.
           boolean deleted;
           do {
@@ -259,9 +260,10 @@ public final class Storage implements Closeable {
     volume = limit.getVolume();
   }
 
-  /** Sets the size of the {@link SpillFiles}. Call it before {@link #runMaintenance}. */
-  public void setSpilledBytes(LongSupplier source) {
-    spilledBytes = source;
+  /** Makes {@code files} share the volume. Call it before {@link #runMaintenance}. */
+  public void setSpillFiles(SpillFiles files) {
+    spilledBytes = files::getTotalBytes;
+    files.setGrowthListener(this::revokePinsIfNearlyFull);
   }
 
   /** Takes {@link io.sunlog.core.Replica#getRetentionIndex}. Any thread may call it. */
@@ -354,6 +356,7 @@ public final class Storage implements Closeable {
             events.accept(UnitRequests.digestSnapshot(digest, snapshots));
         case DiskRequest.SaveSnapshot save -> events.accept(saveSnapshot(save));
         case DiskRequest.WriteSnapshotChunk(long offset, byte[] data) -> {
+          revokePinsIfNearlyFull();
           snapshots.getIncoming().writeChunk(offset, data);
           events.accept(new DiskEvent.ChunkWritten(data.length));
         }
@@ -369,8 +372,7 @@ public final class Storage implements Closeable {
               new DiskEvent.SnapshotInstalled(
                   snapshot, snapshots.installSnapshot(snapshot, reader)));
         }
-        case DiskRequest.DeleteSnapshots delete ->
-            snapshots.deleteSnapshots(delete.beforeIndex(), delete.keptIndexes());
+        case DiskRequest.DeleteSnapshots delete -> snapshots.deleteSnapshots(delete);
       }
     }
     if (!writes.isEmpty()) {
@@ -443,18 +445,25 @@ public final class Storage implements Closeable {
 
   private DiskEvent saveSnapshot(DiskRequest.SaveSnapshot request) throws IOException {
     syncFeed();
-    snapshots
-        .getObsoleteFiles()
-        .deleteReleasedFiles(volume.isNearlyFull(snapshots.getLastWrittenBytes()));
     VolumeBudget.Usage usage = computeUsage();
     DiskEvent saved =
         snapshots.saveSnapshot(
             request.position(),
             request.content(),
             volume.computeUnusedLimit(usage),
-            volume.computeLogLimit(usage, feed.computeSizeBytes()));
+            volume.computeLogLimit(usage, feed.computeSizeBytes()),
+            this::revokePinsIfNearlyFull);
     feed.setSnapshotIndex(request.position().index());
     return saved;
+  }
+
+  /**
+   * A spill or a save can use the reserve between two runs of the maintenance, so each calls it.
+   */
+  private void revokePinsIfNearlyFull() throws IOException {
+    if (snapshots.getObsoleteFiles().getPinnedBytes() > 0 && volume.isNearlyFull()) {
+      snapshots.revokePins();
+    }
   }
 
   private VolumeBudget.Usage computeUsage() {

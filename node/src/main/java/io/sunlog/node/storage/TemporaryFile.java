@@ -12,12 +12,20 @@ final class TemporaryFile implements Closeable {
   private final FileSystem fileSystem;
   private final String name;
   private final FileSystem.File file;
+  private final GrowthListener growthListener;
   private long sizeBytes;
   private long syncedBytes;
 
   /** Creates the file {@code baseName} with the temporary suffix, and replaces an earlier one. */
   TemporaryFile(FileSystem fileSystem, String baseName) throws IOException {
+    this(fileSystem, baseName, GrowthListener.NONE);
+  }
+
+  /** {@code growthListener} runs before the first write and after each periodic fsync. */
+  TemporaryFile(FileSystem fileSystem, String baseName, GrowthListener growthListener)
+      throws IOException {
     this.fileSystem = fileSystem;
+    this.growthListener = growthListener;
     this.name = baseName + FileKind.TEMPORARY_SUFFIX;
     fileSystem.deleteFile(name);
     this.file = fileSystem.createFile(name);
@@ -41,6 +49,9 @@ final class TemporaryFile implements Closeable {
   }
 
   void appendBytes(ByteBuffer bytes) throws IOException {
+    if (sizeBytes == syncedBytes) {
+      growthListener.handleGrowth();
+    }
     int length = bytes.remaining();
     file.write(bytes, sizeBytes);
     sizeBytes += length;

@@ -87,12 +87,12 @@ record VolumeBudget(LongSupplier volumeBytes, LongSupplier availableBytes) {
     return Math.max(usage.snapshotBytes() / MIN_UNUSED_DIVISOR, fileBytes - usage.snapshotBytes());
   }
 
-  /** Returns whether pins must give way to a write of {@code writtenBytes}. */
-  boolean isNearlyFull(long writtenBytes) {
+  /** Returns whether pins must give way. */
+  boolean isNearlyFull() {
     long totalBytes = volumeBytes.getAsLong();
     long reserveBytes =
         Math.clamp((long) (RESERVED_SHARE * totalBytes), LOG_GROWTH_BYTES, MAX_PIN_RESERVE_BYTES);
-    return totalBytes > 0 && availableBytes.getAsLong() < reserveBytes + writtenBytes;
+    return totalBytes > 0 && availableBytes.getAsLong() < reserveBytes;
   }
 
   /** Returns what the present log and the feed can have together. A spill may take the reserve. */

@@ -2,6 +2,7 @@ package io.sunlog.node.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Snapshot;
@@ -76,7 +77,13 @@ class SnapshotCompactionTest {
             savedContents.add(stored);
           }
         };
-    var _ = store.saveSnapshot(new LogPosition(1, index), content, Long.MAX_VALUE, Long.MAX_VALUE);
-    store.deleteSnapshots(index, Set.of());
+    var _ =
+        store.saveSnapshot(
+            new LogPosition(1, index),
+            content,
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            GrowthListener.NONE);
+    store.deleteSnapshots(new DiskRequest.DeleteSnapshots(index, Set.of()));
   }
 }

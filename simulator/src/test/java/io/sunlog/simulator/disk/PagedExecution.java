@@ -4,6 +4,7 @@ import io.sunlog.core.execution.machine.AppliedState;
 import io.sunlog.core.execution.machine.ExecutionState;
 import io.sunlog.core.execution.machine.ExecutionTimer;
 import io.sunlog.core.execution.machine.StateLoader;
+import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.ClientId;
@@ -27,6 +28,7 @@ import io.sunlog.statemachine.Pager;
 import io.sunlog.statemachine.StateMachine;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** An inventory with its sessions and its storage, which executes entries without a replica. */
 final class PagedExecution {
@@ -44,13 +46,14 @@ final class PagedExecution {
   /** Runs whenever a file is opened, as at the start of each load. */
   Runnable readListener = () -> {};
 
+  private final SpillFiles spillFiles = SpillFiles.inDataDirectory(disk);
   private final StorageFixture storage;
   private final AppliedState state;
   private long sequence;
+  private long snapshotIndex;
 
   PagedExecution(long limitBytes) throws IOException {
-    StateLoader loader =
-        new StateLoader(new InventoryFactory(), Limits.DEFAULT, SpillFiles.inDataDirectory(disk));
+    StateLoader loader = new StateLoader(new InventoryFactory(), Limits.DEFAULT, spillFiles);
     FileSystem observedDisk =
         new ForwardingFileSystem(disk) {
           @Override
@@ -72,7 +75,7 @@ final class PagedExecution {
     storage.storage.setFeedSizeLimit(
         new FeedSizeLimit(
             FeedRetention.DEFAULT, () -> sizeBytes, () -> sizeBytes - disk.getUsedBytes()));
-    storage.storage.setSpilledBytes(pager::getSpilledBytes);
+    storage.storage.setSpillFiles(spillFiles);
   }
 
   void setDiskBudget(long budgetBytes) {
@@ -104,11 +107,18 @@ final class PagedExecution {
   }
 
   void saveSnapshot() throws IOException {
+    saveSnapshot(/* hasTransfer= */ false);
+  }
+
+  /** With {@code hasTransfer}, a peer is fetching the previous snapshot. */
+  void saveSnapshot(boolean hasTransfer) throws IOException {
+    Set<Long> transferIndexes = hasTransfer ? Set.of(snapshotIndex) : Set.of();
     saveSnapshotAndKeepFiles();
-    storage.deleteSnapshots(state.getIndex());
+    storage.execute(new DiskRequest.DeleteSnapshots(snapshotIndex, Set.of(), transferIndexes));
   }
 
   void saveSnapshotAndKeepFiles() throws IOException {
+    snapshotIndex = state.getIndex();
     storage.saveSnapshot(state.getPrefix().position(), state.captureSnapshot());
   }
 

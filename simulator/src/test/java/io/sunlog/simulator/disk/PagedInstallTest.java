@@ -58,6 +58,8 @@ class PagedInstallTest {
     private final Snapshotter snapshotter;
     private long followerIndex = Long.MAX_VALUE;
 
+    Set<Long> transferIndexes = Set.of();
+
     PartialReplica() throws IOException {
       storage = new StorageFixture(new MemoryFileSystem(1), createOptions(4096), loader);
       Membership membership = new Membership(List.of(new Membership.Member("only-1", "only")));
@@ -124,7 +126,7 @@ class PagedInstallTest {
               mutable.disk().completeFeedWrites(appended.lastIndex());
           case DiskEvent.SnapshotSaved saved -> {
             savedIndexes.add(saved.snapshot().position().index());
-            snapshotter.completeSave(saved, Set.of(), followerIndex);
+            snapshotter.completeSave(saved, transferIndexes, followerIndex);
           }
           case null, default -> {}
         }
@@ -188,6 +190,26 @@ class PagedInstallTest {
     }
 
     assertThat(replica.mutable.log().getBase().index()).isEqualTo(hasRoom ? 5 : 30);
+  }
+
+  /** CRASH-480: a transfer kept the previous snapshot on any volume. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotOfATransferIsKeptOnlyIfTheVolumeHasRoom(boolean hasRoom) throws IOException {
+    PartialReplica replica = new PartialReplica();
+    replica.storage.storage.setFeedSizeLimit(
+        new FeedSizeLimit(FeedRetention.DEFAULT, () -> 1 << 30, () -> hasRoom ? 1 << 30 : 0));
+    replica.saveSnapshotAt(10);
+    SnapshotDescriptor transferred = replica.snapshotter.getLatestSnapshot();
+    replica.transferIndexes = Set.of(10L);
+
+    replica.saveSnapshotAt(20);
+    replica.storage.storage.runMaintenance();
+
+    assertThat(replica.storage.readChunk(transferred, 0, 64)).hasSize(hasRoom ? 64 : 0);
+    replica.assertFirstEventLoads();
+    replica.saveSnapshotAt(30);
+    replica.assertFirstEventLoads();
   }
 
   @ParameterizedTest

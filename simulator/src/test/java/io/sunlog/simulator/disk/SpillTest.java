@@ -112,10 +112,12 @@ class SpillTest {
 
   /**
    * CRASH-480: no snapshot can be captured within an entry, so it can spill the whole state. The
-   * first three rounds leave the data files as large as they get.
+   * first three rounds leave the data files as large as they get. With {@code hasTransfers}, a peer
+   * is fetching the predecessor of each snapshot.
    */
-  @Test
-  void entryThatChangesEveryOrderFitsTheVolumeOfTheBudget() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entryThatChangesEveryOrderFitsTheVolumeOfTheBudget(boolean hasTransfers) throws IOException {
     List<Command.CheckIn> checkIns = new ArrayList<>();
     String text = "x".repeat(256);
     for (String eventId : listEventIds()) {
@@ -144,7 +146,7 @@ class SpillTest {
       execution.applyCommands(commands);
       assertThat(execution.pager.getSpilledBytes())
           .isGreaterThan(volumeBytes / 4 * changedPageCounts[round] / 15);
-      execution.saveSnapshot();
+      execution.saveSnapshot(hasTransfers);
     }
   }
 

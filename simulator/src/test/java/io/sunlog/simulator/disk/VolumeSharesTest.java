@@ -12,15 +12,21 @@ import io.sunlog.core.model.message.TransferObject;
 import io.sunlog.node.storage.FeedRetention;
 import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.SnapshotPin;
+import io.sunlog.node.storage.SpillFiles;
 import io.sunlog.statemachine.PagedSnapshot;
 import io.sunlog.statemachine.Snapshot;
+import io.sunlog.statemachine.SpillFile;
 import io.sunlog.statemachine.StoredBytes;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CRASH-352 and CRASH-356: the snapshots, their pins, the log and the feed fit one volume. */
 class VolumeSharesTest {
@@ -49,7 +55,7 @@ class VolumeSharesTest {
 
   @Test
   void feedLeavesRoomForASpillOfAPagedState() throws IOException {
-    fixture.storage.setSpilledBytes(() -> 0);
+    fixture.storage.setSpillFiles(SpillFiles.inDataDirectory(disk));
     saveSnapshot(20 * MIB);
 
     savedContents.getFirst().setDamageListener((_, _) -> {});
@@ -114,6 +120,38 @@ class VolumeSharesTest {
     assertThat(newPin.isClosed()).isFalse();
   }
 
+  /** CRASH-480: a spill or a save can be faster than the maintenance, which does not run here. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transferKeepsItsSnapshotUntilAWriteNeedsTheSpace(boolean isSpill) throws IOException {
+    SpillFiles spillFiles = SpillFiles.inDataDirectory(disk);
+    fixture.storage.setSpillFiles(spillFiles);
+    fixture.storage.setFeedSizeLimit(
+        new FeedSizeLimit(
+            FeedRetention.DEFAULT, () -> VOLUME_BYTES, () -> 53 * MIB - disk.getUsedBytes()));
+    SnapshotDescriptor transferred = saveSnapshot(MIB).snapshot();
+    SnapshotDescriptor latest = saveSnapshot(MIB, Set.of(1L)).snapshot();
+    SpillFile spill = spillFiles.get();
+    spill.writeBytes(ByteBuffer.allocate(MIB), 0);
+    fixture.storage.runMaintenance();
+    assertThat(fixture.readChunk(transferred, MIB / 2, 4096)).hasSize(4096);
+
+    if (isSpill) {
+      for (long position = MIB; position < 5 * MIB; position += MIB) {
+        spill.writeBytes(ByteBuffer.allocate(MIB), position);
+      }
+    } else {
+      fixture.saveSnapshot(new LogPosition(1, 3), output -> output.write(new byte[4 * MIB]));
+    }
+
+    assertThat(fixture.readChunk(transferred, MIB / 2, 4096)).isEmpty();
+    assertThat(fixture.readChunk(latest, MIB / 2, 4096)).hasSize(4096);
+    assertThat(listDataFiles()).hasSize(isSpill ? 1 : 2);
+    assertThat(disk.listFiles())
+        .filteredOn(name -> name.matches("snapshot-\\d+"))
+        .hasSize(isSpill ? 1 : 2);
+  }
+
   private StorageFixture createFixture(MemoryFileSystem fileSystem) throws IOException {
     StorageFixture created = new StorageFixture(fileSystem, createOptions(512));
     created.storage.setFeedSizeLimit(
@@ -128,6 +166,11 @@ class VolumeSharesTest {
 
   /** Saves a snapshot that shares nothing, and deletes the earlier ones. */
   private DiskEvent.SnapshotSaved saveSnapshot(int sizeBytes) throws IOException {
+    return saveSnapshot(sizeBytes, Set.of());
+  }
+
+  private DiskEvent.SnapshotSaved saveSnapshot(int sizeBytes, Set<Long> transferIndexes)
+      throws IOException {
     long index = savedContents.size() + 1L;
     Snapshot content =
         new PagedSnapshot() {
@@ -143,7 +186,7 @@ class VolumeSharesTest {
         };
     DiskEvent saved =
         fixture.execute(new DiskRequest.SaveSnapshot(new LogPosition(1, index), content));
-    fixture.deleteSnapshots(index);
+    fixture.execute(new DiskRequest.DeleteSnapshots(index, Set.of(), transferIndexes));
     return (DiskEvent.SnapshotSaved) saved;
   }
 

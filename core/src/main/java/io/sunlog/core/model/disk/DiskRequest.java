@@ -186,8 +186,14 @@ public sealed interface DiskRequest {
 
   /**
    * Deletes the snapshots whose index is below {@code beforeIndex} and not in {@code keptIndexes}.
+   * Those in {@code transferIndexes} stay only until the volume needs their space.
    */
-  record DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes) implements DiskRequest {}
+  record DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes, Set<Long> transferIndexes)
+      implements DiskRequest {
+    public DeleteSnapshots(long beforeIndex, Set<Long> keptIndexes) {
+      this(beforeIndex, keptIndexes, Set.of());
+    }
+  }
 
   /**
    * Makes {@code units} resident, and answers {@link DiskEvent.UnitsLoaded}.
