@@ -87,7 +87,7 @@ All three have one cause, and the handover was removed, with its count of unfini
 **What remains is impossible.** The event is damaged on the former leader's disk and is not in its memory, and both other holders lose their disks.
 A record has its command's result, which depends on the event as it was before the command. Two runs can differ only in the damaged bytes, such as a seat that is free or held, and in later writes that only the lost disks recorded and that undo the difference.
 Every remaining disk is then equal, and the results differ. So no replica can compute the record. That takes damage to all three holders' disks. The commands themselves stay in the `discarded` file.
-That argument covers only the damaged event's records. The [review](review-of-the-outage-fixes.md) points out that the replay stops there, so later records of intact events are lost too. Computing those past the gap is left to try.
+That argument covers only the damaged event's records. The [review](review-of-the-outage-fixes.md) points out that the replay stops there, so later records of intact events are lost too. The next section computes those.
 
 **Tests.** In `FormerLeaderFeedTest`:
 
@@ -96,3 +96,33 @@ That argument covers only the damaged event's records. The [review](review-of-th
 - `recordIsAbsentIfTheEvictedEventIsDamagedOnTheLastHoldersDisk` has the safe behaviour of the impossible case, and `...IfTheEvictedEventIsDamagedOnItsDisk` is expected to fail.
 
 `FormerLeaderQueryTest` stalls a query on a client loop throughout. It replaces `DelegatedReadInstallTest.replacedStateTakesUncommittedEntriesOnlyAfterItsQueries`, which asserted that the records are dropped in that case.
+
+## The records after a damaged event
+
+The replay now continues, and omits only the records whose result it cannot prove. A skipped command reaches a later result in four ways:
+
+| Path | A later record is omitted if |
+|---|---|
+| Its events, including the intact ones of a transaction | It names one of them |
+| Their groups | A group's limit or membership decides it |
+| The totals, which the budgets and capacities compare | It can be rejected for one, and that is closer than the greatest growth of the skipped commands: about 73 KiB for each sale of a seat |
+| The size of its result, which decides which results the sessions drop | It is a retry, or arrived after a later write of its client |
+
+`PartialInventoryReplay` has the first three, behind `Pager.startPartialReplay`, and `ReplayGaps` the fourth. An embedded pager without that method ends the replay as before.
+
+| Option | Result |
+|---|---|
+| Skip by `getCommandScope` in the core | Wrong for groups, budgets and sessions. Rejected by reading |
+| Load a command's units first, and skip it if that fails | With known damage a group loads all its members, so records that survived before would be lost. Rejected by reading |
+| Treat every sequence as certain | Built as a check: `ReplayGapsTest` then finds a record whose disposition differs from the true one |
+| **Execute, and track what a failed command names** | Chosen |
+
+**Another gap in the same rule.** If only the former leader lacked a link when the holders were replaced, it did not report its records, and the others declared them absent until the link returned. It now reports them whenever it or a connected peer reaches all replicas. It still confirms them only once it reaches all itself.
+Making every replica wait for all links would have let one broken link delay every `log_compacted`.
+
+**Cost.** Each gap is one more synced file before the install, and two more ranges in each heartbeat while the feed keeps it. So the replay ends after 32 gaps.
+
+**What remains.** The damaged event's records are impossible, and so in general are those of the table, though its rules are conservative. The end after 32 gaps is a choice: lifting it needs a coverage whose size does not grow with its gaps.
+
+**Tests.** `DamagedEventReplayTest.onlyTheDamagedEventsRecordsAreLost` lost 38 records before, and loses 4. `FormerLeaderFeedTest.leaderKeepsTheRecordsAfterTheSaleOfADamagedEvent` and `unconfirmedCopyIsNeverAbsentWhileOnlyTheLeaderLacksALink` failed before too.
+`PartialInventoryReplayTest` and `ReplayGapsTest` compare random commands with an intact twin. `intactEventsRecordsSurviveAfterFortyGaps` is expected to fail.

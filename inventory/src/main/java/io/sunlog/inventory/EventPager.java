@@ -2,6 +2,7 @@ package io.sunlog.inventory;
 
 import io.sunlog.inventory.Command.EventCommand;
 import io.sunlog.statemachine.Pager;
+import io.sunlog.statemachine.PartialReplay;
 import io.sunlog.statemachine.SpillFile;
 import io.sunlog.statemachine.StateMachine;
 import io.sunlog.statemachine.StoredBytes;
@@ -230,5 +231,10 @@ record EventPager(
   @Override
   public void repairUnit(StoredUnit unit, InputStream content) throws IOException {
     store.repairEvent(unit, content);
+  }
+
+  @Override
+  public Optional<PartialReplay> startPartialReplay() {
+    return Optional.of(new PartialInventoryReplay(inventory, store));
   }
 }

@@ -365,6 +365,29 @@ public final class Inventory implements StateMachine {
     return appliedIndex;
   }
 
+  /** Ends a command that has thrown. Its events may be partly changed. */
+  void abandonCommand() {
+    unneededEventBytes = NO_TRANSACTION;
+  }
+
+  /**
+   * Returns whether no total rejects a command on events of {@code eventBytes}, even after {@code
+   * addedBytes} and {@code addedEventCount} events of the most seats.
+   */
+  boolean staysBelowLimits(long eventBytes, long addedBytes, long addedEventCount) {
+    return staysBelowBudget(eventBytes, addedBytes)
+        && totals.getEventCount() + addedEventCount <= getMaxEventCount()
+        && totals.getSeatCount() + addedEventCount * Limits.MAX_EVENT_SEATS <= getMaxSeatCount();
+  }
+
+  private int getMaxEventCount() {
+    return enabledVersion < 3 ? Limits.VERSION_2_MAX_EVENTS : Limits.MAX_EVENTS;
+  }
+
+  private long getMaxSeatCount() {
+    return enabledVersion < 3 ? Limits.VERSION_2_MAX_TOTAL_SEATS : Limits.MAX_TOTAL_SEATS;
+  }
+
   /**
    * From version 4 on, writes that the budget does not limit may together need as much as one write
    * can: an event of the largest size, beside any indexes.
@@ -529,8 +552,7 @@ public final class Inventory implements StateMachine {
 
   /** Returns why an event of {@code eventBytes} cannot get {@code added}, or null if it can. */
   private @Nullable Rejection findGrowthRejection(SeatPlan added, long eventBytes) {
-    long maxSeats = enabledVersion < 3 ? Limits.VERSION_2_MAX_TOTAL_SEATS : Limits.MAX_TOTAL_SEATS;
-    if (totals.getSeatCount() + added.countSeats() > maxSeats) {
+    if (totals.getSeatCount() + added.countSeats() > getMaxSeatCount()) {
       return Rejection.CAPACITY_EXCEEDED;
     }
     if (!isBelowBudget(eventBytes)) {
@@ -540,11 +562,10 @@ public final class Inventory implements StateMachine {
   }
 
   private Result createEvent(EventSettings settings) {
-    int maxEvents = enabledVersion < 3 ? Limits.VERSION_2_MAX_EVENTS : Limits.MAX_EVENTS;
     Rejection rejection = totals.getGroups().findJoinRejection("", settings.times().group());
     if (rejection == null) {
       rejection =
-          totals.getEventCount() >= maxEvents
+          totals.getEventCount() >= getMaxEventCount()
               ? Rejection.CAPACITY_EXCEEDED
               : findGrowthRejection(settings.plan(), 0);
     }

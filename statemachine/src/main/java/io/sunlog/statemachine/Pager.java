@@ -114,4 +114,12 @@ public interface Pager {
    * Deletes the {@link SpillFile} of a state that has been replaced, once no capture is retained.
    */
   default void discardState() {}
+
+  /**
+   * Returns the executor of all further commands of this state, which is never saved or queried.
+   * Without one, the first command that needs a damaged unit ends such a replay.
+   */
+  default Optional<PartialReplay> startPartialReplay() {
+    return Optional.empty();
+  }
 }

@@ -5,6 +5,7 @@ import io.sunlog.core.execution.Snapshotter;
 import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.execution.machine.UnconfirmedReplay;
 import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.log.SnapshotDescriptor;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -32,7 +33,7 @@ public final class OwnTailSaver {
   private final StateLoader loader;
   private Step step = Step.IDLE;
   private int attemptCount;
-  private long savedIndex;
+  private IndexSet savedIndexes = IndexSet.EMPTY;
 
   public OwnTailSaver(
       ReplicaContext context,
@@ -57,12 +58,13 @@ public final class OwnTailSaver {
     }
     List<LogEntry> entries = comparison.listUndecidedEntries(snapshotIndex);
     if (entries.isEmpty()
-        || entries.getLast().getLastIndex() <= savedIndex
+        || entries.getLast().getLastIndex()
+            < savedIndexes.findNextExcluded(entries.getFirst().getFirstIndex())
         || attemptCount == MAX_ATTEMPT_COUNT
         || !applier.mayApplyThrough(entries.getFirst().getPreviousIndex())) {
       step = Step.IDLE;
       attemptCount = 0;
-      savedIndex = 0;
+      savedIndexes = IndexSet.EMPTY;
       return true;
     }
     long baseIndex = entries.getFirst().getPreviousIndex();
@@ -85,6 +87,6 @@ public final class OwnTailSaver {
   public void completeSave(DiskEvent.UnconfirmedFeedSaved event) {
     step = Step.IDLE;
     attemptCount++;
-    savedIndex = event.indexes().isEmpty() ? 0 : event.indexes().ranges().getLast().last();
+    savedIndexes = event.indexes();
   }
 }

@@ -6,6 +6,8 @@ import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.state.context.ReplicaContext;
 import io.sunlog.core.state.peer.PeerView;
+import io.sunlog.core.tuning.Observation;
+import java.util.Arrays;
 
 /**
  * The feed records of the entries that {@link OwnTailComparison} had no time to decide. They are
@@ -35,12 +37,22 @@ final class UnconfirmedRecords {
    * would become absent.
    */
   IndexSet findCandidates(long maxIndex) {
-    if (indexes.isEmpty() || !peers.areAllConnected()) {
-      return confirmingIndexes;
-    }
+    return indexes.isEmpty() || !mayBecomeAbsent() ? confirmingIndexes : findUnstored(maxIndex);
+  }
+
+  /** Only a replica that reaches all others declares an index absent. */
+  private boolean mayBecomeAbsent() {
+    return peers.areAllConnected()
+        || peers.hasConnectedPeer(
+            heartbeat ->
+                Arrays.stream(heartbeat.roundTripMicros())
+                    .allMatch(micros -> micros != Observation.UNREACHABLE));
+  }
+
+  private IndexSet findUnstored(long maxIndex) {
     IndexSet candidates = indexes.intersectWith(IndexSet.ofRange(1, maxIndex));
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
-      if (peer != context.getSelf()) {
+      if (peer != context.getSelf() && peers.isConnected(peer)) {
         FeedCoverage feed = peers.getFeed(peer);
         candidates =
             candidates
@@ -60,13 +72,16 @@ final class UnconfirmedRecords {
         indexes
             .withoutIndexes(coverage.stored())
             .withoutIndexes(IndexSet.ofRange(1, coverage.expiryIndex() - 1));
+    if (indexes.isEmpty() || !peers.areAllConnected()) {
+      return;
+    }
     long passedIndex = coverage.lastIndex();
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (peer != context.getSelf()) {
         passedIndex = Math.min(passedIndex, peers.getFeed(peer).lastIndex());
       }
     }
-    confirmingIndexes = findCandidates(passedIndex);
+    confirmingIndexes = findUnstored(passedIndex);
     if (!confirmingIndexes.isEmpty()) {
       context.submitDiskRequest(new DiskRequest.ConfirmFeed(confirmingIndexes));
     }

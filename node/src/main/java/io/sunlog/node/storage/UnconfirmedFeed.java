@@ -20,7 +20,7 @@ final class UnconfirmedFeed {
   private static final String NAME_PREFIX = "unconfirmed-feed-";
   private static final String TEMPORARY_NAME = FileKind.FEED.getName() + "unconfirmed";
 
-  /** A file ends after the record that reaches this size. */
+  /** A file ends at a gap, or after the record that reaches this size. */
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   private final FileSystem fileSystem;
@@ -68,7 +68,9 @@ final class UnconfirmedFeed {
           file.appendBytes(output.flip());
           lastIndex = record.entry().getLastIndex();
           record = source.computeNextRecord();
-        } while (record != null && file.getSize() < MAX_FILE_BYTES);
+        } while (record != null
+            && record.entry().getPreviousIndex() == lastIndex
+            && file.getSize() < MAX_FILE_BYTES);
         String name = NAME_PREFIX + firstIndex + "-" + lastIndex;
         file.publishAs(name);
         indexesByName.put(name, new IndexSet.Range(firstIndex, lastIndex));

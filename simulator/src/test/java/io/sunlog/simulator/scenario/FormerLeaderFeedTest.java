@@ -3,20 +3,16 @@ package io.sunlog.simulator.scenario;
 import static io.sunlog.api.v1.SeatState.SEAT_STATE_SOLD;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_INSTALLED;
 import static io.sunlog.core.state.context.ProtocolEvent.SNAPSHOT_TRANSFER_STARTED;
-import static io.sunlog.simulator.scenario.Messages.hasType;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.disk.DiskRequest;
-import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.simulator.cluster.Call;
-import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
-import io.sunlog.simulator.disk.MemoryFileSystem;
 import io.sunlog.statemachine.Pager;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,24 +27,14 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FormerLeaderFeedTest extends FormerLeaderScenario {
   @BeforeEach
   void sellSeatThatOnlyThreeReplicasHold() {
-    Rule lag = startClusterWithThreeHolders();
-    Rule acknowledgements = network.holdMessages(hasType(Message.AppendAccepted.class));
-    Call order = submitOrder(TOKYO_1, SEAT);
-    cluster.runFor(ofMillis(5));
-    submitRecords(TOKYO_1, 30);
-    cluster.runFor(ofMillis(150));
-    SimulatedReplica leader = getReplica(TOKYO_1);
-    leader.hangDisk();
-    acknowledgements.releaseMessages();
-    saleIndex = awaitOk(order).getResponse().getIndex();
-    cluster.runFor(ofMillis(200));
-    leader.losePower();
-    leader.cancelDiskFaults();
-    leader.repairDiskSpeed();
-    lag.releaseMessages();
-    assertWritesResume(getReplicasExcept(TOKYO_1));
-    compactLog(SEOUL);
-    assertThat(listHolders(getReplicasExcept(TOKYO_1))).containsExactly(TOKYO_2, SEOUL);
+    commitWritesAndCrashLeader(
+        startClusterWithThreeHolders(),
+        () -> {
+          Call order = submitOrder(TOKYO_1, SEAT);
+          cluster.runFor(ofMillis(5));
+          submitRecords(TOKYO_1, 30);
+          return order;
+        });
   }
 
   @Test
@@ -126,6 +112,27 @@ class FormerLeaderFeedTest extends FormerLeaderScenario {
     healAndCheckHistory();
   }
 
+  /** The other seven reach all replicas, and none of those serves the record. */
+  @Test
+  void unconfirmedCopyIsNeverAbsentWhileOnlyTheLeaderLacksALink() {
+    killOtherHoldersAndRequireAllSeven();
+    cluster.runFor(ofSeconds(10));
+    network.cutLink(TOKYO_1, SEOUL);
+    replaceOtherHolders();
+    network.releaseAllRules();
+    repeatAction(
+        ofMillis(50),
+        () ->
+            assertThat(Arrays.stream(getAllReplicas()).mapToObj(this::getReplica))
+                .noneMatch(replica -> replica.getFeedCoverage().absent().containsIndex(saleIndex)));
+    cluster.runFor(ofSeconds(15));
+    assertThat(listHolders(getAllReplicas())).isEmpty();
+
+    network.healAllLinks();
+
+    assertSaleIsInEveryFeed();
+  }
+
   /** The install discards the entries, so their records must be durable before it. */
   @Test
   void leaderKeepsItsCopyIfItCrashesJustAfterTheInstall() {
@@ -193,6 +200,22 @@ class FormerLeaderFeedTest extends FormerLeaderScenario {
     assertSaleSurvivesTheLossOfTheOtherHolders();
   }
 
+  /** The 30 records after the sale do not depend on its event. */
+  @Test
+  void leaderKeepsTheRecordsAfterTheSaleOfADamagedEvent() {
+    installSnapshotWithDamagedEvictedEvent();
+
+    replaceOtherHolders();
+    network.releaseAllRules();
+    cluster.runFor(ofSeconds(20));
+
+    for (int replica : getAllReplicas()) {
+      assertThat(getReplica(replica).getFeedCoverage().absent())
+          .isEqualTo(IndexSet.ofRange(saleIndex, saleIndex));
+      assertThat(getReplica(replica).getFeedCoverage().isComplete()).isTrue();
+    }
+  }
+
   /** The sale's result needs a version of its event that no disk has any more. */
   @Test
   void recordIsAbsentIfTheEvictedEventIsDamagedOnTheLastHoldersDisk() {
@@ -224,37 +247,5 @@ class FormerLeaderFeedTest extends FormerLeaderScenario {
     assertSaleIsInEveryFeed();
     assertThat(getReplica(TOKYO_1).getFileSystem().listFiles())
         .noneMatch(name -> name.contains("-feed-"));
-  }
-
-  private void killOtherHoldersAndRequireAllSeven() {
-    moveLeader(LONDON_1);
-    changeReplicationQuorum(7);
-    applyToReplicas(SimulatedReplica::killProcess, TOKYO_2, SEOUL);
-    getReplica(TOKYO_1).startProcess();
-  }
-
-  private void installSnapshotWithDamagedEvictedEvent() {
-    killOtherHoldersAndRequireAllSeven();
-    cluster.awaitEvent(SNAPSHOT_TRANSFER_STARTED);
-    getReplica(TOKYO_1).evictState();
-    corruptStoredEvent();
-    assertWritesResume(getReplicasExcept(TOKYO_2, SEOUL));
-  }
-
-  private void corruptStoredEvent() {
-    getReplica(TOKYO_1).corruptDisk(FormerLeaderFeedTest::corruptLastSnapshotBlocks);
-  }
-
-  /** A snapshot ends with its events. */
-  private static void corruptLastSnapshotBlocks(MemoryFileSystem disk) {
-    try {
-      for (String name : disk.listFiles()) {
-        if (name.matches("snapshot-data-\\d+")) {
-          disk.flipBit(name, disk.getFileSize(name) - 8, 0);
-        }
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

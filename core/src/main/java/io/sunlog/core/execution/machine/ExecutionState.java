@@ -63,6 +63,7 @@ public final class ExecutionState {
   private final FeedRecordBuilder feedRecord = new FeedRecordBuilder();
   private final FirstExecution firstExecution = new FirstExecution();
   private @Nullable Pager pager;
+  private @Nullable ReplayGaps gaps;
 
   /** Whether an entry stops before a command that would block to load its units. */
   private boolean defersLoads;
@@ -108,6 +109,19 @@ public final class ExecutionState {
   /** Returns null unless the state is paged. Any thread may call it. */
   public @Nullable Pager getPager() {
     return pager;
+  }
+
+  /**
+   * Lets the commands of this temporary state continue past damaged units. Returns null if the
+   * state machine cannot do that.
+   */
+  @Nullable ReplayGaps allowGaps() {
+    if (pager != null) {
+      pager
+          .startPartialReplay()
+          .ifPresent(replay -> gaps = new ReplayGaps(sessions, stateMachine, replay));
+    }
+    return gaps;
   }
 
   public void setDefersLoads(boolean defersLoads) {
@@ -341,6 +355,9 @@ public final class ExecutionState {
   /** Returns the encoded {@link ChangeResult}. */
   private byte[] applyChange(LogEntry entry, Payload.OperatorChange change) {
     WriteId id = change.id();
+    if (gaps != null) {
+      gaps.recordChange(entry.getIndex(), id);
+    }
     SessionTable.Execution execution =
         sessions.applyCommand(
             entry.getIndex() - movedOffset,
@@ -378,6 +395,9 @@ public final class ExecutionState {
       long index, long logTimeMillis, Payload.Command payload) {
     byte[] command = payload.command();
     long idIndex = renumbered ? index : index - movedOffset;
+    if (gaps != null) {
+      return gaps.applyCommand(index, index - movedOffset, idIndex, logTimeMillis, payload);
+    }
     if (!(payload instanceof Payload.ClientCommand client)) {
       return new SessionTable.Execution(
           AppliedEntry.Disposition.EXECUTED,

@@ -120,6 +120,11 @@ final class Session {
     return sequence >= firstKeptSequence || skipped.containsSequence(sequence);
   }
 
+  /** Returns whether {@code sequence} is above all that have been executed or have expired. */
+  boolean isNewest(long sequence) {
+    return sequence >= firstKeptSequence && sequence > lastSequence;
+  }
+
   /** Keeps the skipped sequences below {@code sequence} from being executed. */
   void expireSkippedBefore(long sequence) {
     skipped = skipped.removeBefore(sequence);

@@ -190,6 +190,16 @@ public final class SessionTable {
   }
 
   /**
+   * Returns whether the disposition of {@code sequence} is independent of which results have been
+   * dropped. It counts as a use of {@code id}, so the command must be applied next.
+   */
+  public boolean isNewestSequence(ClientId id, long sequence) {
+    int slot = slotsById.useId(id);
+    return slot == SessionIndex.NO_SLOT
+        || Objects.requireNonNull(slots.findSession(slot)).isNewest(sequence);
+  }
+
+  /**
    * Evicts every session, and executes no further write of an id issued up to {@code issueIndex}.
    * The entries that a recovery has lost may have executed or expired any of their sequences.
    */

@@ -50,7 +50,7 @@ public sealed interface DiskEvent {
   /** If the chunks were not {@code valid}, the unit is still damaged. */
   record UnitRepaired(boolean valid) implements DiskEvent {}
 
-  /** Damage in the snapshot ends the {@code indexes} early. */
+  /** Damage in the snapshot leaves gaps in the {@code indexes}, or ends them early. */
   record UnconfirmedFeedSaved(IndexSet indexes) implements DiskEvent {}
 
   /** If the file was not {@code valid}, it was discarded and the reader was not called. */
