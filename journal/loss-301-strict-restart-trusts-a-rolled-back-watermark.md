@@ -11,19 +11,22 @@
 | Option | Result |
 |---|---|
 | Store the kernel's boot id in the watermark, as first planned | Rejected. The tester's script rolls back both directories without a reboot, as a restore of two volumes under a running node does, and would still lose the sale. It also changes the format |
-| `strict_restart` ignores the watermark | Sound, and removes a mechanism. But every restart of a process would wait for an eighth replica, also with the default `/dev/shm`, where the watermark is right |
-| **Only a watermark in a `tmpfs` or `ramfs` ends the strict wait** | Chosen. No volume snapshot restores one, and a reboot empties it, so it implies the boot id's check. One on a disk still exposes rollbacks |
+| **`strict_restart` ignores the watermark** | Chosen in the end. Sound, and removes a mechanism. But every restart of a process would wait for an eighth replica, also with the default `/dev/shm`, where the watermark is right |
+| Only a watermark in a `tmpfs` or `ramfs` ends the strict wait | Chosen at first. No volume snapshot restores one, and a reboot empties it, so it implies the boot id's check. One on a disk still exposes rollbacks |
 
 **The same mistake elsewhere,** found by reading: a replica that moves to another machine and returns finds its earlier watermark, which any later snapshot has reached.
 So the watermark ends the wait only if the directory's disk counter as a voter is at most one ahead. Equality would be exact, but a kill during an fsync leaves the log one write ahead, and under load most kills are there.
 A snapshot from the first second or two on the other machine still passes.
 
-**Cost.** With `strict_restart` and a runtime directory on a disk, every start waits as one after a reboot does. The default settings are unaffected.
+## The first fix was not enough
 
-**Tests.** `ExternalWatermarkTest.watermarkOnADiskExposesARollbackButExcludesNone` and `watermarkExcludesNoRollbackAfterARunOnAnotherMachine`; `WatermarkTest.test_strict_restart_after_a_rollback_of_the_volume_and_the_runtime_directory` on real processes.
+A [review](review-of-the-bug-round.md) found that the limit above had no known issue, and is wider: any snapshot from the replica's last moment on the former machine passes too.
+That is a likely snapshot to have: an operator takes it before a move, and returns to it if the move fails. Staged on nine simulated replicas, it lost the sale (`LOST_COMMITTED_ENTRY`).
+The directory and the watermark equal those of a plain restart, so no rule at the replica can end it without the wait. The peers expose it once they have stored a later mark, which takes about a second of contact.
 
-## What remains
+**Fix.** With `strict_restart`, every start waits. The watermark only exposes rollbacks. `watermarkValid`, the test for a file system in memory and the comparison of the counters are deleted.
 
-A [review](review-of-the-bug-round.md) found that the limit above had no known issue, and is wider: any snapshot from the replica's last moment on the former machine passes too, however long it then ran elsewhere.
-The directory and the watermark equal those of a plain restart, so only the second option above ends it, at its cost.
-`ExternalWatermarkTest.watermarkDoesNotValidateASnapshotFromBeforeARunOnAnotherMachine` is expected to fail. It shows the verdict that ends the strict wait; the lost sale was not staged.
+**Cost.** With `strict_restart`, no leader and two replicas down, a third that has only restarted its process now waits for an eighth, as it did after a reboot. The row `LEADER_AND_FOLLOWER_DOWN_ONE_RESTARTED` of `StrictRestartTest` changed for that reason. A loss comes before an outage, and that is what the setting is for. The default settings are unaffected.
+
+**Tests.** `StrictRestartTest.saleSurvivesAReturnToAFormerMachineOnASnapshotFromBeforeTheMove`, and `WatermarkTest.test_strict_restart_after_a_rollback_of_the_volume_and_the_runtime_directory` on real processes.
+The tests that read `watermarkValid` now assert that the current directory has no damage and that an older one has.

@@ -115,9 +115,6 @@ class WatermarkTest(RollbackScenario):
     """The watermark of a-2 is rolled back, shared with a clone, or of an earlier release."""
 
     def test_strict_restart_after_a_rollback_of_the_volume_and_the_runtime_directory(self):
-        file_system = subprocess.check_output(["stat", "-f", "-c", "%T", self.directory], text=True)
-        if file_system.strip() == "tmpfs":
-            self.skipTest("the temporary directory is in memory, which no snapshot restores")
         self.cluster = self.start_cluster(settings={"strict_restart": True})
         self.sell_seat_and_kill_holders()
         self.roll_back_volume()

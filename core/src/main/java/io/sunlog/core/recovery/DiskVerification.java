@@ -38,16 +38,11 @@ final class DiskVerification {
   /** The peers whose entries have been reported to arrive at other peers. */
   private int reportedSenders = ReplicaSets.EMPTY;
 
-  DiskVerification(
-      ReplicaContext context, LocalState local, Metadata metadata, boolean watermarkValid) {
+  DiskVerification(ReplicaContext context, LocalState local, Metadata metadata) {
     this.context = context;
     this.local = local;
     this.metadata = metadata;
-    // An earlier start creates the watermark at its promotion, which can precede its catch-up.
-    strict =
-        context.isStrictRestart()
-            && (!watermarkValid
-                || metadata.getRequiredPosition().isAfter(local.log().getLastPosition()));
+    strict = context.isStrictRestart();
     clock = new VerificationClock(context);
     replyNanos = new long[context.getReplicaCount()];
     replyWaits = new ReplicaContext.MinimumWait[context.getReplicaCount()];

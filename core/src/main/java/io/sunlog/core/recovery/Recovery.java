@@ -78,7 +78,7 @@ public final class Recovery implements LogListener {
     this.metadata = metadata;
     this.terms = terms;
     this.discardUncommittedEntries = discardUncommittedEntries;
-    verification = new DiskVerification(context, local, metadata, recovered.watermarkValid());
+    verification = new DiskVerification(context, local, metadata);
     transferReporter = new TransferReporter(context, local);
     holderBackoff = new HolderBackoff(context, local);
     withholdingTimeout = new VoteLeaseTimeout(context, local, terms);

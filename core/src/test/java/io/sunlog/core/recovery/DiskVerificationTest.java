@@ -23,7 +23,7 @@ final class DiskVerificationTest {
                   .mapToObj(index -> new Membership.Member("replica-" + index, "region"))
                   .toList()));
   private final DiskVerification verification =
-      new DiskVerification(fixture.context(), fixture.local(), fixture.mutable().metadata(), true);
+      new DiskVerification(fixture.context(), fixture.local(), fixture.mutable().metadata());
   private long clockNanos;
 
   @Test

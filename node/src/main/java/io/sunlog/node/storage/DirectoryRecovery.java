@@ -1,5 +1,6 @@
 package io.sunlog.node.storage;
 
+import io.sunlog.core.model.disk.LostState;
 import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.disk.SnapshotReader;
 import io.sunlog.core.model.log.IndexSet;
@@ -53,7 +54,7 @@ final class DirectoryRecovery {
     LogPosition position = snapshot == null ? LogPosition.ORIGIN : snapshot.position();
     boolean snapshotDamaged = !findings.isEmpty();
     LogRecovery log = scanLog(fileSystem, records.computeFingerprint(), position, snapshotDamaged);
-    ExternalWatermark.Verdict verdict = watermark.verifyLog(fileSystem, log);
+    LostState lostState = watermark.verifyLog(fileSystem, log);
     findings.addAll(findLogDamage(fileSystem, log, identityValid, snapshot != null));
     boolean lostEntries =
         snapshotDamaged || log.getDamage() != null || (!findings.isEmpty() && !log.hasCheckpoint());
@@ -133,7 +134,7 @@ final class DirectoryRecovery {
           new RecoveredState(
               damage,
               copyDetector.getEvidence(),
-              onlyShortened ? verdict.lostState() : null,
+              onlyShortened ? lostState : null,
               !lostEntries && !lostEntriesEarlier && hasBootstrapPermit(),
               writer.getMetadata(),
               snapshot,
@@ -146,7 +147,6 @@ final class DirectoryRecovery {
               detachedFeed.getUntriedIndexes(),
               unconfirmedFeed.getIndexes(),
               deletedIndexes,
-              verdict.valid(),
               EpochFile.readEpoch(fileSystem));
       return new Result(
           state,

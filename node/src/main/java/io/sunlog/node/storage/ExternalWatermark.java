@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sunlog.core.model.disk.LostState;
 import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.LogPosition;
-import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.state.durable.Metadata;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,16 +52,6 @@ final class ExternalWatermark implements Closeable {
     }
   }
 
-  /**
-   * The result of {@link #verifyLog}.
-   *
-   * @param valid whether the watermark shows that the directory was not rolled back
-   * @param lostState the watermark's state if the directory is behind it
-   */
-  record Verdict(boolean valid, @Nullable LostState lostState) {
-    static final Verdict UNKNOWN = new Verdict(false, null);
-  }
-
   private record Slot(long sequence, LostState state) {}
 
   private final @Nullable FileSystem directory;
@@ -87,17 +76,22 @@ final class ExternalWatermark implements Closeable {
     this.identity = identity;
   }
 
-  /** Reports damage to {@code log} if its directory is behind the watermark, or that is corrupt. */
-  Verdict verifyLog(FileSystem dataDirectory, LogRecovery log) throws IOException {
+  /**
+   * Reports damage to {@code log} if its directory is behind the watermark, or that is corrupt.
+   * Reaching the watermark excludes no rollback, as the replica may since have run elsewhere.
+   *
+   * @return the watermark's state if the directory is behind it
+   */
+  @Nullable LostState verifyLog(FileSystem dataDirectory, LogRecovery log) throws IOException {
     byte[] storedMetadata = log.getMetadata();
     if (directory == null || storedMetadata == null) {
-      return Verdict.UNKNOWN;
+      return null;
     }
     Metadata metadata =
         Metadata.decodeMetadata(
             new PeriodicMetadataFile(dataDirectory).readMetadata(storedMetadata));
     if (metadata.isRejoinRequired()) {
-      return Verdict.UNKNOWN;
+      return null;
     }
     String name = computeName(metadata);
     String path = directory.getPath(name);
@@ -107,13 +101,13 @@ final class ExternalWatermark implements Closeable {
     } catch (NoSuchFileException _) {
       // The machine has restarted, or the replica has not voted on it with this format.
       LegacyMark.verifyLog(directory, dataDirectory, identity, log);
-      return Verdict.UNKNOWN;
+      return null;
     } catch (IOException e) {
       throw new UnusableException(path, e);
     }
     if (slot == null) {
       log.reportRollback(path, "nothing, because it is corrupt");
-      return Verdict.UNKNOWN;
+      return null;
     }
     verifiedName = name;
     sequence = slot.sequence();
@@ -122,31 +116,20 @@ final class ExternalWatermark implements Closeable {
     Epoch.Relation relation = metadata.getEpoch().getRelationTo(marked.getEpoch());
     if (relation == Epoch.Relation.DESCENDANT) {
       // A recovery has accepted the loss, and its terms can be lower than those of a lost disk.
-      return Verdict.UNKNOWN;
+      return null;
     }
     if (relation == Epoch.Relation.SAME
         && !position.isAfter(log.getHighestPosition())
         && metadata.getTerm() >= marked.getTerm()
         && !marked.getMark(position).isAfter(metadata.getMark(log.getHighestPosition()))) {
-      // A watermark on a disk can have been rolled back together with the data volume.
-      return new Verdict(directory.isInMemory() && !hasRunWithout(metadata, marked), null);
+      return null;
     }
     log.reportRollback(
         path,
         "this replica had reached index %d of term %d in epoch %s, at %s"
             .formatted(
                 position.index(), position.term(), marked.getEpoch(), marked.getMark(position)));
-    return new Verdict(false, slot.state());
-  }
-
-  /**
-   * Returns whether the directory has since been a voter on another machine. A kill between the
-   * log's write and the watermark's leaves a difference of one in the disk counter.
-   */
-  private static boolean hasRunWithout(Metadata metadata, Metadata marked) {
-    DurableWatermark startMark = metadata.getStartMark();
-    long voterCounter = startMark == null ? metadata.getDiskCounter() : startMark.counter();
-    return voterCounter > marked.getDiskCounter() + 1;
+    return slot.state();
   }
 
   /** Call this after each fsync of {@code log}, before anything reports that as durable. */

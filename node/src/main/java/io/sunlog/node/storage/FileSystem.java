@@ -91,13 +91,6 @@ public interface FileSystem {
 
   void syncDirectory() throws IOException;
 
-  /**
-   * Returns whether the files are known to be in memory, where no volume snapshot restores them.
-   */
-  default boolean isInMemory() {
-    return false;
-  }
-
   /** Returns whether the volume is known to have almost no usable space. */
   default boolean isVolumeFull() {
     return false;

@@ -29,11 +29,6 @@ public abstract class ForwardingFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean isInMemory() {
-    return delegate.isInMemory();
-  }
-
-  @Override
   public List<String> listFiles() throws IOException {
     return delegate.listFiles();
   }

@@ -43,8 +43,6 @@ public final class LocalFileSystem implements FileSystem {
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
 
-  private static final Set<String> MEMORY_FILE_SYSTEM_TYPES = Set.of("tmpfs", "ramfs");
-
   private final Path directory;
   private final boolean readOnly;
 
@@ -207,15 +205,6 @@ public final class LocalFileSystem implements FileSystem {
   @Override
   public void syncDirectory() throws IOException {
     syncDirectory(directory);
-  }
-
-  @Override
-  public boolean isInMemory() {
-    try {
-      return MEMORY_FILE_SYSTEM_TYPES.contains(Files.getFileStore(directory).type());
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   @Override

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RuntimeDirectoryTest {
@@ -25,13 +23,6 @@ class RuntimeDirectoryTest {
     }
 
     assertThat(RuntimeDirectory.openUnder(parent).listFiles()).hasSize(3000);
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void sharedMemoryIsInMemoryAndOtherFileSystemsAreNot() throws IOException {
-    assertThat(RuntimeDirectory.openUnder(Path.of("/dev/shm")).isInMemory()).isTrue();
-    assertThat(LocalFileSystem.openForReading(Path.of("/proc")).isInMemory()).isFalse();
   }
 
   @Test

@@ -234,12 +234,6 @@ public final class MemoryFileSystem implements FileSystem {
     return () -> {};
   }
 
-  /** A simulated replica's runtime directory is in memory, so that a power loss empties it. */
-  @Override
-  public boolean isInMemory() {
-    return true;
-  }
-
   @Override
   public List<String> listFiles() throws IOException {
     checkRunning();

@@ -15,7 +15,6 @@ import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.DurableWatermark;
 import io.sunlog.core.state.durable.Metadata;
 import io.sunlog.node.storage.FileSystem;
-import io.sunlog.node.storage.ForwardingFileSystem;
 import io.sunlog.node.storage.Storage;
 import io.sunlog.node.storage.StorageIdentity;
 import java.io.IOException;
@@ -78,7 +77,6 @@ class ExternalWatermarkTest {
 
       RecoveredState state = openStorage(volume.copy(), persistentDirectory).getRecoveredState();
       assertThat(state.damage()).contains(ROLLBACK + " 14");
-      assertThat(state.watermarkValid()).isFalse();
       LostState lost = Objects.requireNonNull(state.lostState());
       assertThat(Metadata.decodeMetadata(lost.metadata()).getTerm()).isEqualTo(2);
       assertThat(lost.lastPosition()).isEqualTo(lostEntries.getLast().getPosition());
@@ -86,73 +84,26 @@ class ExternalWatermarkTest {
   }
 
   @Test
-  void watermarkIsValidOnlyAfterAPromotion() throws IOException {
-    assertThat(recoverState(volume).watermarkValid()).isTrue();
-    MemoryFileSystem rebooted = volume.copy();
+  void watermarkIsCreatedOnlyAtAPromotion() throws IOException {
     runtimeDirectory.wipe();
-    Storage restarted = openStorage(rebooted, runtimeDirectory);
+    Storage restarted = openStorage(volume.copy(), runtimeDirectory);
 
     writeLog(restarted, createLearner(1), createEntries(13, 13));
-    assertThat(recoverState(rebooted).watermarkValid()).isFalse();
+    assertThat(recoverState(newerSnapshot).damage()).isNull();
 
     writeLog(restarted, createVoter(1, 1), List.of());
-    assertThat(recoverState(rebooted).watermarkValid()).isTrue();
-  }
-
-  /** LOSS-301. */
-  @Test
-  void watermarkOnADiskExposesARollbackButExcludesNone() throws IOException {
-    FileSystem onDisk =
-        new ForwardingFileSystem(runtimeDirectory) {
-          @Override
-          public boolean isInMemory() {
-            return false;
-          }
-        };
-
-    RecoveredState state = openStorage(volume.copy(), onDisk).getRecoveredState();
-
-    assertThat(state.damage()).isNull();
-    assertThat(state.watermarkValid()).isFalse();
-    assertThat(openStorage(newerSnapshot, onDisk).getRecoveredState().damage()).contains(ROLLBACK);
+    assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 13");
   }
 
   @Test
-  void watermarkExcludesNoRollbackAfterARunOnAnotherMachine() throws IOException {
+  void directoryThatHasRunOnAnotherMachineIsNoRollback() throws IOException {
     MemoryFileSystem moved = volume.copy();
-    Storage elsewhere = openStorage(moved, new MemoryFileSystem(3));
-    for (int counter = 1; counter <= 2; counter++) {
-      Metadata metadata = createVoter(1, 1);
-      metadata.raiseDiskCounter(counter);
-      writeLog(elsewhere, metadata, List.of());
+    Metadata metadata = createVoter(1, 1);
+    metadata.raiseDiskCounter(2);
 
-      assertThat(recoverState(moved).damage()).isNull();
-      // The first write equals one that a kill has kept from the watermark.
-      assertThat(recoverState(moved).watermarkValid()).isEqualTo(counter == 1);
-    }
-  }
+    writeLog(openStorage(moved, new MemoryFileSystem(3)), metadata, createEntries(13, 14));
 
-  /** A valid watermark ends the wait of {@code strict_restart}. */
-  @Test
-  @ExpectedToFail(value = "LOSS-301", withExceptions = AssertionError.class)
-  void watermarkDoesNotValidateASnapshotFromBeforeARunOnAnotherMachine() throws IOException {
-    MemoryFileSystem snapshot = volume.copy();
-    Storage elsewhere = openStorage(volume.copy(), new MemoryFileSystem(3));
-
-    writeLog(elsewhere, createVoter(1, 1), createEntries(13, 14));
-
-    assertThat(recoverState(snapshot).watermarkValid()).isFalse();
-  }
-
-  @Test
-  void learnerDoesNotOutdateTheWatermark() throws IOException {
-    Metadata learner = createLearner(1);
-    learner.raiseDiskCounter(9);
-    MemoryFileSystem restarted = volume.copy();
-
-    writeLog(openStorage(restarted, runtimeDirectory), learner, List.of());
-
-    assertThat(recoverState(restarted).watermarkValid()).isTrue();
+    assertThat(recoverState(moved).damage()).isNull();
   }
 
   /** LOSS-302: the original is stopped, and the clone rejoins its own cluster. */
@@ -230,7 +181,7 @@ class ExternalWatermarkTest {
 
     storage.execute(DiskRequest.Queue.LOG, List.of(write), _ -> {});
 
-    assertThat(recoverState(volume).watermarkValid()).isTrue();
+    assertThat(recoverState(volume).damage()).isNull();
     assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK);
   }
 
@@ -301,7 +252,7 @@ class ExternalWatermarkTest {
 
     assertThat(recoverState(ancestor).damage()).contains(ROLLBACK);
     assertThat(recoverState(sibling).damage()).contains(ROLLBACK);
-    assertThat(recoverState(recovered).watermarkValid()).isTrue();
+    assertThat(recoverState(recovered).damage()).isNull();
   }
 
   @Test
@@ -312,7 +263,6 @@ class ExternalWatermarkTest {
         recoverState(writeDirectory(ROOT.createDescendant(3, 2), 2, new MemoryFileSystem(3)));
 
     assertThat(state.damage()).isNull();
-    assertThat(state.watermarkValid()).isFalse();
   }
 
   @Test
@@ -336,10 +286,14 @@ class ExternalWatermarkTest {
     Metadata otherBootstrap = createVoter(7, 1);
     otherBootstrap.enterEpoch(Epoch.createRoot(99, 1));
 
-    writeLog(openStorage(otherVolume, runtimeDirectory), otherBootstrap, createEntries(1, 30));
+    Storage other = openStorage(otherVolume, runtimeDirectory);
+    writeLog(other, otherBootstrap, createEntries(1, 29));
+    MemoryFileSystem otherSnapshot = otherVolume.copy();
+    writeLog(other, null, createEntries(30, 30));
 
-    assertThat(recoverState(volume).watermarkValid()).isTrue();
-    assertThat(recoverState(otherVolume).watermarkValid()).isTrue();
+    assertThat(recoverState(otherSnapshot).damage()).contains(ROLLBACK + " 30");
+    assertThat(recoverState(volume).damage()).isNull();
+    assertThat(recoverState(otherVolume).damage()).isNull();
     assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK + " 12");
   }
 
@@ -403,7 +357,7 @@ class ExternalWatermarkTest {
 
     writeLog(openStorage(rejoined, runtimeDirectory), createVoter(1, 12), List.of());
 
-    assertThat(recoverState(rejoined).watermarkValid()).isTrue();
+    assertThat(recoverState(rejoined).damage()).isNull();
     assertThat(recoverState(newerSnapshot).damage()).contains(ROLLBACK);
   }
 
@@ -418,7 +372,7 @@ class ExternalWatermarkTest {
       runtimeDirectory.flipBit(getWatermarkName(), slotIndex * SLOT_BYTES + 17, 0);
 
       assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK + " " + index);
-      assertThat(recoverState(volume).watermarkValid()).isTrue();
+      assertThat(recoverState(volume).damage()).isNull();
     }
   }
 
@@ -437,7 +391,7 @@ class ExternalWatermarkTest {
         file.write(earlierSlot.slice(0, length), slotOffset);
 
         assertThat(recoverState(beforeWrite).damage()).contains(ROLLBACK + " 13");
-        assertThat(recoverState(volume).watermarkValid()).isTrue();
+        assertThat(recoverState(volume).damage()).isNull();
       }
     }
   }

@@ -12,6 +12,7 @@ import io.sunlog.core.model.message.Message;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.disk.MemoryFileSystem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ class StrictRestartTest extends CrashedHoldersScenario {
     "TWO_FOLLOWERS_DOWN_ONE_REBOOTED, false",
     "LEADER_DOWN_ONE_REBOOTED, false",
     "LEADER_AND_FOLLOWER_DOWN_ONE_REBOOTED, true",
-    "LEADER_AND_FOLLOWER_DOWN_ONE_RESTARTED, false",
+    "LEADER_AND_FOLLOWER_DOWN_ONE_RESTARTED, true",
     "TWO_FOLLOWERS_DOWN_LEADER_REBOOTED, true",
     "ALL_REBOOTED_ONE_DOWN, false",
     "ALL_REBOOTED_TWO_DOWN, true"
@@ -74,6 +75,30 @@ class StrictRestartTest extends CrashedHoldersScenario {
       getReplica(SEOUL).restartProcess();
       cluster.runFor(ofSeconds(10));
     }
+
+    assertNoReadIsAnswered(SEOUL, LONDON_1);
+    getReplica(TOKYO_2).startProcess();
+    assertWritesResume(getReplicasExcept(TOKYO_1));
+    assertSaleSurvives();
+  }
+
+  /** LOSS-301: the directory has reached the watermark that the former machine still has. */
+  @Test
+  void saleSurvivesAReturnToAFormerMachineOnASnapshotFromBeforeTheMove() {
+    builder.setStrictRestart(true);
+    startCluster();
+    getReplica(SEOUL).killProcess();
+    MemoryFileSystem beforeMove = getReplica(SEOUL).copyDisk();
+    MemoryFileSystem formerRuntimeDirectory = getReplica(SEOUL).getRuntimeDirectory();
+    getReplica(SEOUL).setRuntimeDirectory(new MemoryFileSystem(0));
+    getReplica(SEOUL).startProcess();
+    pollUntil("the promotion", () -> getReporters(DISK_VOUCHED_FOR).contains(SEOUL));
+    sellSeatAndKillHolders();
+
+    getReplica(SEOUL).rollBackDisk(beforeMove);
+    getReplica(SEOUL).setRuntimeDirectory(formerRuntimeDirectory);
+    getReplica(SEOUL).startProcess();
+    cluster.runFor(ofSeconds(15));
 
     assertNoReadIsAnswered(SEOUL, LONDON_1);
     getReplica(TOKYO_2).startProcess();

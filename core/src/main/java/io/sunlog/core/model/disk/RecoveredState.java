@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmedFeed the indexes that {@link DiskRequest.SaveUnconfirmedFeed} has stored
  * @param deletedFeed the change feed's prefix that a release before 0.1.0 had deleted, if this
  *     start has converted its directory
- * @param watermarkValid whether the watermark outside the volume is current, and the disk has
- *     reached it. Only a voter creates it
  * @param epoch the copy of the metadata's epoch outside the log, or {@link Epoch#NONE}
  */
 public record RecoveredState(
@@ -55,7 +53,6 @@ public record RecoveredState(
     IndexSet detachedFeed,
     IndexSet unconfirmedFeed,
     IndexSet deletedFeed,
-    boolean watermarkValid,
     Epoch epoch) {
   public static final RecoveredState EMPTY =
       new RecoveredState(
@@ -74,6 +71,5 @@ public record RecoveredState(
           IndexSet.EMPTY,
           IndexSet.EMPTY,
           IndexSet.EMPTY,
-          false,
           Epoch.NONE);
 }

@@ -13,10 +13,10 @@ import java.util.Objects;
  * @param self this replica's index in {@code membership}
  * @param bootId random for each start, and never 0
  * @param policy the policy of the configuration file
- * @param strictRestart whether a start without a valid external watermark waits for every holder
- *     that a rollback can need. That ends the loss in journal/rollback-witnesses.md. It is off by
- *     default, because {@code N - f} replicas then elect no leader after a reboot of one of them.
- *     Turn it on if volumes can be rolled back, and an outage is better than a lost write
+ * @param strictRestart whether a start waits for every holder that a rollback can need. That ends
+ *     the loss in journal/rollback-witnesses.md. It is off by default, because {@code N - f}
+ *     replicas then elect no leader after a restart of one of them. Turn it on if volumes can be
+ *     rolled back, and an outage is better than a lost write
  * @param softwareVersion for monitoring only
  */
 public record ReplicaOptions(
