@@ -690,3 +690,4 @@ Bugs:
 - [Review of the fixes of LOSS-301 to 303, 311 and 262](review-of-the-watermark-and-restore-fixes.md)
 - [Independent tests around the outage fixes](independent-tests-of-the-outage-fixes.md)
 - [Review of the outage fixes](review-of-the-outage-fixes.md)
+- [Review of the changes since 0.1.0](review-of-the-bug-round.md)
