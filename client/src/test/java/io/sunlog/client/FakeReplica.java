@@ -167,7 +167,7 @@ final class FakeReplica implements AutoCloseable {
   }
 
   private void receiveRequest(Request request, Consumer<Response> responder) {
-    var _ = resumption.thenRun(() -> handleRequest(request, responder));
+    var unused = resumption.thenRun(() -> handleRequest(request, responder));
   }
 
   private void handleRequest(Request request, Consumer<Response> responder) {
