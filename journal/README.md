@@ -579,6 +579,7 @@ Bugs:
 - [OTHER-701: without a leader, the Java client refused its own stale reads](other-701-client-refuses-stale-reads.md)
 - [HANG-703: one replica's expired certificate ended every new stream](hang-703-one-refusal-ends-streams.md)
 - [HANG-704: a gateway's seat streams never left a replica whose new connections hang](hang-704-new-streams-hang-at-one-replica.md)
+- [WRONG-800: a resumed Java seat stream over HTTP reported index 0](wrong-800-resumed-stream-has-index-0.md)
 - [CRASH-705: 28 invalid requests of 300 kB ended a gateway](crash-705-gateway-keeps-parsed-requests.md)
 
 ## Deployment, upgrades, security and monitoring

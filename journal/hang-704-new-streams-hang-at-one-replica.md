@@ -12,4 +12,7 @@ I thought that enough. Another independent tester (a model) then made both repli
 So the second attempt also waits only 2 s, and for 10 s the client's new streams try such replicas last (`SilentEndpoints`). After an outage of the whole cluster, a stream can therefore start at a more distant replica.
 In a rerun with two such replicas, the topic that discovered them still timed out, and ended its watchers' streams once. The five later watchers were served.
 
-**Tests.** `SeatStreamFailoverTest.leavesASilentReplicaBeforeAGatewaysTimeout` and `nextStreamAvoidsAReplicaThatLeftOneUnanswered`.
+That stream reached the third replica only after 4.5 to 4.75 s: after each wait of 2 s, it waited for its next check, 250 ms later. It now starts the next attempt at once, and the two waits are 1.5 s, which takes 3 to 3.25 s.
+Without the shorter waits, under 1 s would be left, and a connection with TLS across the world needs about that. The cost is that a replica which takes 1.5 to 2 s for its first bytes is now passed too. The tester's run through a gateway was not repeated.
+
+**Tests.** `SeatStreamFailoverTest.leavesASilentReplicaBeforeAGatewaysTimeout`, `leavesTwoSilentReplicasBeforeAGatewaysTimeout` and `nextStreamAvoidsAReplicaThatLeftOneUnanswered`.

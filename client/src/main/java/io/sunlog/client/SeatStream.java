@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,15 +31,18 @@ public final class SeatStream implements AutoCloseable {
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   /**
-   * The wait for a first response if another replica is reachable. It leaves that one time to
-   * answer before a gateway ends its streams, after 5 s.
+   * The wait for a first response if another replica is reachable. Two such waits leave a third
+   * replica time to answer before a gateway ends its streams, after 5 s.
    */
-  private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long OPENING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** After this many failures, all replicas may only be slow, and an attempt gets the full time. */
   private static final int MAX_EARLY_FAILURE_COUNT = 2;
 
   private static final long CHECK_INTERVAL_MILLIS = 250;
+
+  /** The start of a resume token. The replica validates the rest. */
+  private static final Pattern TOKEN_INDEX = Pattern.compile("[0-9]{1,18}");
 
   private final SunlogClient client;
   private final EventLoop loop;
@@ -79,6 +84,9 @@ public final class SeatStream implements AutoCloseable {
     this.loop = loop;
     this.request = request;
     this.listener = listener;
+    // An HTTP heartbeat has no index, and can be the first update of a resumed stream.
+    Matcher token = TOKEN_INDEX.matcher(request.getResumeToken());
+    index = token.lookingAt() ? Long.parseLong(token.group()) : 0;
     refusals = new StreamRefusals(client);
     // The random delay spreads the reconnections of many streams.
     checkTask =
@@ -150,6 +158,8 @@ public final class SeatStream implements AutoCloseable {
           client.silentEndpoints.recordFailure(attempt.endpoint);
         }
         attempt.onResponse(Responses.createUnreachable(attempt.endpoint + " sent no update"));
+        // This attempt has already waited, so the next one need not wait for another check.
+        checkAttempt();
       }
     } else if (refusal != null) {
       endStream(refusal);

@@ -1,5 +1,6 @@
 package io.sunlog.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +68,24 @@ class SeatStreamFailoverTest extends ClientFixture {
     second.close();
 
     assertThat(near.seatStreamCount).hasValue(1);
+  }
+
+  /** HANG-704. The third replica may need 0.5 s of the gateway's 5 s for a connection with TLS. */
+  @Test
+  void leavesTwoSilentReplicasBeforeAGatewaysTimeout() throws Exception {
+    FakeReplica second = startReplica("second", 0);
+    SunlogClient clientOfThree = connectClient();
+    waitUntil(() -> clientOfThree.getReachableReplicas().size() == 3);
+    waitUntil(() -> clientOfThree.getReachableReplicas().getLast().status().getId().equals("far"));
+    near.seatResponses = List.of();
+    second.seatResponses = List.of();
+    long startNanos = System.nanoTime();
+    SeatStream stream = clientOfThree.openSeatStream("gala", listener);
+
+    assertThat(firstEvent.get()).isEqualTo("update");
+    assertThat(System.nanoTime() - startNanos).isLessThan(MILLISECONDS.toNanos(4500));
+    assertThat(List.of(near, second)).allMatch(replica -> replica.seatStreamCount.get() == 1);
+    stream.close();
   }
 
   /** HANG-704. A gateway ends its watchers' streams after 5 s. */
