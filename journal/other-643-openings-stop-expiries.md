@@ -8,6 +8,19 @@
 
 **Fix.** A round ends at its 1,024th event on disk, as before. Only events in memory open in larger rounds.
 
-In one run of the tester's script, still on overloaded cores, all events opened in 19 s, and holds expired throughout, up to 3.2 s late. That is later than with 0.1.0, and was not traced.
+In one run of the tester's script, still on overloaded cores, all events opened in 19 s, and holds expired throughout, up to 3.2 s late. That is later than with 0.1.0.
 
-**Test.** `PagedInventoryTest.fewOpeningsOfEventsOnDiskAreDueAtOnce`.
+## The remaining delay
+**Cause.** Expiries still shared the openings' rounds. One waited for the end of the present round, and then came last in the next. A round of large events is long, as `LoadWindow` appends them one by one, while clients' writes pass them.
+
+**Fix.** Expiries have rounds of their own, which wait only for the earlier expiries. So an expiry waits no longer than a client's write.
+
+| In the simulator: 60 openings, each with a load of 45 ms | The expiry is late by | Its entries |
+|---|---|---|
+| One round for both | 2,656 ms | |
+| Separate rounds | 487 ms | 3 |
+| **Separate rounds, and a result is dropped if an expiry has been appended since its request** | Under 1 s | 1 |
+
+The duplicates came from requests that waited behind the same load in the execution queue. Smaller rounds of openings were not tried, as they would open the sales later. The tester's script was not run again.
+
+**Tests.** `PagedInventoryTest.fewOpeningsOfEventsOnDiskAreDueAtOnce` and `ScheduledSaleTest.openingsOfEventsOnDiskDelayNoExpiry`.

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -397,18 +398,24 @@ public final class Applier {
     queries.setBlocked(index != Long.MAX_VALUE);
   }
 
-  /** Passes the commands that are due at either time, if any, to {@code callback}. */
+  /** Passes the commands that are due at {@code logTimeMillis}, if any, to {@code callback}. */
   public void requestDueCommands(
-      long logTimeMillis,
-      long wallTimeMillis,
-      Set<Long> pendingScopes,
-      Consumer<List<byte[]>> callback) {
+      long logTimeMillis, Set<Long> pendingScopes, Consumer<List<byte[]>> callback) {
+    requestCommands(
+        () -> executor.getState().getDueCommands(logTimeMillis, pendingScopes), callback);
+  }
+
+  /** As {@link #requestDueCommands}, for the commands that are due at {@code wallTimeMillis}. */
+  public void requestTimetableCommands(
+      long wallTimeMillis, Set<Long> pendingScopes, Consumer<List<byte[]>> callback) {
+    requestCommands(
+        () -> executor.getState().getTimetableCommands(wallTimeMillis, pendingScopes), callback);
+  }
+
+  private void requestCommands(Supplier<List<byte[]>> source, Consumer<List<byte[]>> callback) {
     queue.addTask(
         _ -> {
-          List<byte[]> commands =
-              new ArrayList<>(
-                  executor.getState().getTimetableCommands(wallTimeMillis, pendingScopes));
-          commands.addAll(executor.getState().getDueCommands(logTimeMillis, pendingScopes));
+          List<byte[]> commands = source.get();
           if (!commands.isEmpty()) {
             callbacks.addCallback(
                 () -> {

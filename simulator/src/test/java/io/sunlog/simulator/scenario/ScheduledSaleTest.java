@@ -116,15 +116,7 @@ class ScheduledSaleTest extends Scenario {
   @Test
   void openingsOfEventsOnDiskAreAppendedOnceAndDelayNoSale() {
     int saleCount = 60;
-    builder.setHeapSizes(_ -> 32 << 20).setVolumeSizes(_ -> 1L << 40);
-    startCluster();
-    long openingMillis = cluster.readMedianWallTimeMillis() + 4000;
-    for (int number = 0; number < saleCount; number++) {
-      Request.Builder request =
-          InventoryRequests.createEvent("sale-" + number, 10_000_000).toBuilder();
-      request.getCreateEventBuilder().setOpensAt(formatTime(openingMillis));
-      awaitOk(submitWrite(TOKYO_1, request.build()));
-    }
+    long openingMillis = createLargeSales(saleCount);
     runUntilWallTime(openingMillis - 100);
     getReplica(TOKYO_1).slowDisk(ofMillis(45), ofMillis(45));
 
@@ -133,6 +125,24 @@ class ScheduledSaleTest extends Scenario {
 
     assertLoadSucceeded(ofSeconds(1));
     assertThat(listScheduledWrites()).hasSize(saleCount).containsOnly("OPEN_EVENT");
+  }
+
+  /** OTHER-643. The same sales as above, beside which a client's write takes under 1 s. */
+  @Test
+  void openingsOfEventsOnDiskDelayNoExpiry() {
+    long openingMillis = createLargeSales(60);
+    runUntilWallTime(openingMillis - 800);
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, 1)));
+    runUntilWallTime(openingMillis - 100);
+    getReplica(TOKYO_1).slowDisk(ofMillis(45), ofMillis(45));
+
+    cluster.awaitCondition(
+        "the expiry", () -> !listScheduledWrites().stream().allMatch("OPEN_EVENT"::equals));
+
+    long deadlineMillis = openingMillis + 200;
+    assertThat(cluster.readMedianWallTimeMillis() - deadlineMillis).isLessThan(1000);
+    cluster.runFor(ofSeconds(5));
+    assertThat(listScheduledWrites()).as("60 openings and one expiry").hasSize(61);
   }
 
   @Test
@@ -240,6 +250,22 @@ class ScheduledSaleTest extends Scenario {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> awaitUpdate(update))
         .withMessageStartingWith(messageStart);
+  }
+
+  /**
+   * Starts a cluster whose heaps have room for only one of the sales, and returns their opening.
+   */
+  private long createLargeSales(int saleCount) {
+    builder.setHeapSizes(_ -> 32 << 20).setVolumeSizes(_ -> 1L << 40);
+    startCluster();
+    long openingMillis = cluster.readMedianWallTimeMillis() + 4000;
+    for (int number = 0; number < saleCount; number++) {
+      Request.Builder request =
+          InventoryRequests.createEvent("sale-" + number, 10_000_000).toBuilder();
+      request.getCreateEventBuilder().setOpensAt(formatTime(openingMillis));
+      awaitOk(submitWrite(TOKYO_1, request.build()));
+    }
+    return openingMillis;
   }
 
   /** Returns the wall time of the opening. */

@@ -19,6 +19,7 @@ import io.sunlog.core.state.durable.LogView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,7 @@ final class Leadership {
   private final LoadWindow loadWindow;
   private final LeaderHealth health;
   private final ReplicaContext.Stopwatch sinceScheduling;
+  private final ReplicaContext.Stopwatch sinceExpiryRequest;
   private final ReplicaContext.Stopwatch sinceLookahead;
   private final ReplicaContext.Stopwatch[] sinceRejoin;
 
@@ -59,11 +61,19 @@ final class Leadership {
   /** The scopes whose scheduled command is on its way to the log, with the time since it left. */
   private final Map<Long, ReplicaContext.Stopwatch> scheduledScopes = new HashMap<>();
 
+  /** The scopes whose scheduled command is the timetable's, until its append. */
+  private final Set<Long> timetableScopes = new HashSet<>();
+
   /** Ends at the timetable's next time, if that is close. */
   private ReplicaContext.@Nullable MinimumWait timetableWait;
 
   private boolean schedulingDue;
+  private boolean expiryRequestDue;
   private long lastScheduledIndex;
+
+  /** The last index of a command that was due by log time, such as an expiry. */
+  private long lastExpiryIndex;
+
   private long lastBudgetIndex;
 
   /** The index of this leadership's last retention entry, or else of its first entry. */
@@ -96,6 +106,7 @@ final class Leadership {
     this.health = health;
     loadWindow = new LoadWindow(applier);
     sinceScheduling = context.createStopwatch();
+    sinceExpiryRequest = context.createStopwatch();
     sinceLookahead = context.createStopwatch();
     sinceRejoin = new ReplicaContext.Stopwatch[context.getReplicaCount()];
     Arrays.setAll(
@@ -120,6 +131,7 @@ final class Leadership {
       replicator.setMinCommitIndex(lastScheduledIndex);
     }
     takeoverEndIndex = lastScheduledIndex;
+    lastExpiryIndex = lastScheduledIndex;
     lastBudgetIndex = lastScheduledIndex;
     lastRetentionEntryIndex = lastScheduledIndex;
     maxRetentionIndex = lastScheduledIndex;
@@ -191,6 +203,9 @@ final class Leadership {
       lastScheduledIndex = lastIndex;
       for (int slot = 0; slot < batch.getScopeCount(); slot++) {
         scheduledScopes.remove(batch.getScope(slot));
+        if (!timetableScopes.remove(batch.getScope(slot))) {
+          lastExpiryIndex = lastIndex;
+        }
       }
     }
   }
@@ -254,6 +269,9 @@ final class Leadership {
     schedulingDue |=
         applier.getAppliedIndex() >= lastScheduledIndex
             && sinceScheduling.restartIfElapsed(SCHEDULING_INTERVAL_NANOS);
+    expiryRequestDue |=
+        applier.getAppliedIndex() >= lastExpiryIndex
+            && sinceExpiryRequest.restartIfElapsed(SCHEDULING_INTERVAL_NANOS);
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL_NANOS)) {
         appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));
@@ -263,10 +281,32 @@ final class Leadership {
 
   /** A scheduled command passes through its scope's lease holder, like any other. */
   void proposeDueCommands(ProposalQueue proposals) {
-    if (!schedulingDue && !hasTimetableWaitEnded()) {
-      return;
+    if (schedulingDue || hasTimetableWaitEnded()) {
+      schedulingDue = false;
+      proposeTimetableCommands(proposals);
     }
-    schedulingDue = false;
+    if (expiryRequestDue) {
+      expiryRequestDue = false;
+      proposeExpiries(proposals);
+    }
+  }
+
+  /** These do not wait for the timetable's commands, which can need many loads. */
+  private void proposeExpiries(ProposalQueue proposals) {
+    Set<Long> scopesInFlight = listScopesInFlight();
+    long previousIndex = lastExpiryIndex;
+    applier.requestDueCommands(
+        log.getConfirmedLogTimeMillis(),
+        scopesInFlight,
+        commands -> {
+          // Several requests can wait behind one load, and all then find the same commands.
+          if (lastExpiryIndex == previousIndex) {
+            var _ = proposeCommands(commands, scopesInFlight, proposals);
+          }
+        });
+  }
+
+  private void proposeTimetableCommands(ProposalQueue proposals) {
     long wallTimeMillis = context.getMedianWallTimeMillis();
     long delayMillis = applier.getTimetable().nextDueMillis() - wallTimeMillis;
     timetableWait =
@@ -277,16 +317,20 @@ final class Leadership {
       context.requestFlushBy(context.getNowNanos() + timetableWait.getRemainingNanos());
     }
     prepareIndexWindow(wallTimeMillis);
+    if (delayMillis <= 0) {
+      Set<Long> scopesInFlight = listScopesInFlight();
+      applier.requestTimetableCommands(
+          wallTimeMillis,
+          scopesInFlight,
+          commands -> timetableScopes.addAll(proposeCommands(commands, scopesInFlight, proposals)));
+    }
+  }
+
+  private Set<Long> listScopesInFlight() {
     scheduledScopes
         .values()
         .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS));
-    Set<Long> scopesInFlight = Set.copyOf(scheduledScopes.keySet());
-
-    applier.requestDueCommands(
-        log.getConfirmedLogTimeMillis(),
-        wallTimeMillis,
-        scopesInFlight,
-        dueCommands -> proposeCommands(dueCommands, scopesInFlight, proposals));
+    return Set.copyOf(scheduledScopes.keySet());
   }
 
   /** The window takes a commit to grow, so it must do that before many commands are due. */
@@ -294,11 +338,8 @@ final class Leadership {
     long endMillis = wallTimeMillis + 2 * LOOKAHEAD_INTERVAL_NANOS / Timeouts.MILLISECOND;
     if (applier.getTimetable().nextDueMillis() <= endMillis
         && sinceLookahead.restartIfElapsed(LOOKAHEAD_INTERVAL_NANOS)) {
-      applier.requestDueCommands(
-          /* logTimeMillis= */ 0,
-          endMillis,
-          Set.of(),
-          commands -> indexWindow.expectDemand(commands.size()));
+      applier.requestTimetableCommands(
+          endMillis, Set.of(), commands -> indexWindow.expectDemand(commands.size()));
     }
   }
 
@@ -314,17 +355,21 @@ final class Leadership {
     return applier.getAppliedIndex() >= lastScheduledIndex;
   }
 
-  private void proposeCommands(
+  /** Returns the scopes of the proposed commands. */
+  private Set<Long> proposeCommands(
       List<byte[]> dueCommands, Set<Long> scopesInFlight, ProposalQueue proposals) {
     List<Payload.Command> commands = new ArrayList<>();
+    Set<Long> scopes = new HashSet<>();
     for (byte[] command : dueCommands) {
       long scope = applier.getCommandScope(command);
-      if (!scopesInFlight.contains(scope)) {
-        scheduledScopes.put(scope, context.startStopwatch());
+      if (!scopesInFlight.contains(scope) && !scheduledScopes.containsKey(scope)) {
+        scopes.add(scope);
         commands.add(new Payload.ScheduledCommand(command));
       }
     }
+    scopes.forEach(scope -> scheduledScopes.put(scope, context.startStopwatch()));
     proposals.addCommands(commands, applier::getCommandScope);
+    return scopes;
   }
 
   private void appendVersionIfRaised() {
