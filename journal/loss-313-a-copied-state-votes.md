@@ -80,3 +80,33 @@ The seven act alike in both. The first has two crashes and no harmed disk, so wr
 Counting absent replicas at every index was built, as the planted bug `uncommitted-entry-needs-majority`. It makes the second test pass, and stops the writes of the first and of `sevenReplicasSufficeAfterAStopUnderLoad`.
 Even that would not end the loss. If the reverted leader appended nothing, no running replica has any entry at that index, and only a wait for all nine finds the sale.
 The second run has three failed replicas, the reverted leader and the two absent ones, as [LOSS-12](loss-12-rollback-without-evidence.md) has. Starting all replicas for the upgrade avoids it.
+
+## The review of the single holder's exemption, and the wait
+
+An engineer (a model) who had not written 52989b1b reviewed it. Its rule was that an entry with one possible holder was never acknowledged.
+
+| Finding | Test, which failed before |
+|---|---|
+| **A loss.** An acknowledged sale has one holder left if its leader was reverted and the third disk is lost. The reverted leader and the copies of its entry then outvoted that holder. By reading, the revert alone suffices with three replicas | `copiesDoNotOutvoteTheLastHolderOfAnUnstoredCommit` |
+| **The wait is real.** The earlier attempt had altered only reports. With directories that diverged long before the stop, seven replicas served no write | `divergedReplicasWithTheLongestLogsStopNoOther` |
+| One diverged replica was enough if another replica was down, as that one is a possible holder | The same |
+| Two diverged replicas also outvoted the third holder of the last stored commits | `divergedMajorityOfTheLastQuorumStopsNoOther` |
+
+**Cause.** Counting holders cannot tell an old divergence from a fork in the last entries. Each count was too lax for one, or too strict for the other.
+
+**Fix.** The entries are compared. `StateOrigin` has a digest of the sender's original entries after its commit index. After a conflict it also covers the committed ones that the recipient has fetched. An opponent whose digest matches the own log does not count at those indexes.
+The exemption now needs a single holder among all replicas, so that no fork is possible.
+
+| Option | Result |
+|---|---|
+| Exempt an opponent if it, the lost disks and a reverted leader are fewer than `w` | Ends the loss and none of the waits. Rejected by reasoning |
+| Skip the indexes that no supporter had, once all their holders have voted | The copies' source may be silent by then, and it leaves two against one. Rejected by reasoning |
+| Apply the comparison to a peer's digest too | A replica always matches its own log, so the holder of a real fork would fence itself. It waits for a peer's confirmation instead |
+| **Compare the entries, for the own digest** | Chosen |
+
+**Cost.** Two more fields in a message of protocol 5. Such an upgrade hashes the uncommitted entries of each replica, and after a conflict up to the log's cache for each peer. One opposing and one supporting holder of different last entries now wait for the operator again, as before 52989b1b.
+
+**What remains** is a real fork in the last entries whose running holders are not outnumbered by the other side's. Each side may have an acknowledged sale, and continuing with either can sell a seat twice, so the wait is the safe behaviour: `copiesDoNotOutvoteRunningHoldersOfAnUnstoredCommit`.
+`writesResumeBesideTwoHoldersOfAForkInTheLastEntries` has the same run, and is expected to fail. An old divergence also still waits if the entries to compare have left the cache, which has no test.
+
+The two earlier tests that alter reports now invert the new digest too, since they stand for a fork in those entries.

@@ -36,10 +36,12 @@ final class OriginalVotes {
   boolean hasMajorityThrough(long maxIndex) {
     for (long end : supportingEnds) {
       long opposingCount = countAfter(end < commitIndex ? opposingEnds : presentOpposingEnds, end);
-      // An entry with one possible holder was not acknowledged.
+      long supportingCount = countAfter(supportingEnds, end);
+      // A fork needs two holders. One for each side suffices, as the others can have failed.
       boolean contested =
-          opposingCount > 0 && (end < commitIndex || countAfter(opposingEnds, end) > 1);
-      if (end < maxIndex && contested && opposingCount >= countAfter(supportingEnds, end)) {
+          opposingCount > 0
+              && (end < commitIndex || supportingCount + countAfter(opposingEnds, end) > 1);
+      if (end < maxIndex && contested && opposingCount >= supportingCount) {
         return false;
       }
     }

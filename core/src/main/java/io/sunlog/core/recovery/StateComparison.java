@@ -4,6 +4,7 @@ import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.LogEntry;
+import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.OriginalLog;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
@@ -38,6 +39,7 @@ public final class StateComparison implements LogListener {
   private final Applier applier;
   private final Message.@Nullable StateOrigin[] origins;
   private final ReplicaContext.Stopwatch sinceOriginReport;
+  private final TailDigests tailDigests;
 
   /** No unapplied entry through this index is a state check. */
   private long scannedIndex;
@@ -55,6 +57,7 @@ public final class StateComparison implements LogListener {
     origins = new Message.StateOrigin[context.getReplicaCount()];
     sinceOriginReport = context.createStopwatch();
     LogView log = local.log();
+    tailDigests = new TailDigests(log);
     if (!isPending()) {
       metadata.setOriginalLog(null);
     } else if (metadata.getOriginalLog() == null) {
@@ -66,10 +69,16 @@ public final class StateComparison implements LogListener {
 
   @Override
   public void onTruncated(long fromIndex) {
+    tailDigests.clearDigests();
     OriginalLog original = metadata.getOriginalLog();
     if (original != null && fromIndex <= original.lastIndex()) {
       metadata.setOriginalLog(new OriginalLog(fromIndex - 1, original.commitIndex()));
     }
+  }
+
+  @Override
+  public void onReset(LogPosition base) {
+    tailDigests.clearDigests();
   }
 
   public void recordOrigin(int peer, Message.StateOrigin origin) {
@@ -140,15 +149,41 @@ public final class StateComparison implements LogListener {
     if (sinceOriginReport.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       for (int peer = 0; peer < origins.length; peer++) {
         if (peer != context.getSelf() && hasReportedVersions(peer) && !isOfEarlierProtocol(peer)) {
-          context.sendMessage(peer, createOwnOrigin());
+          context.sendMessage(peer, createOrigin(origins[peer]));
         }
       }
     }
   }
 
-  private Message.StateOrigin createOwnOrigin() {
+  /** After a conflict, the tail also has the committed entries that the recipient has fetched. */
+  private Message.StateOrigin createOrigin(Message.@Nullable StateOrigin recipient) {
+    OriginalLog original = getOriginalLog();
+    long startIndex = original.commitIndex();
+    if (conflictReported && recipient != null) {
+      long fetchedAfterIndex =
+          Math.max(recipient.log().lastIndex(), local.log().getFirstCachedIndex() - 1);
+      startIndex = Math.min(startIndex, fetchedAfterIndex);
+    }
     return new Message.StateOrigin(
-        ownDigest, Objects.requireNonNullElse(metadata.getOriginalLog(), OriginalLog.UNKNOWN));
+        ownDigest, original, startIndex, tailDigests.findDigest(startIndex, original.lastIndex()));
+  }
+
+  private OriginalLog getOriginalLog() {
+    return Objects.requireNonNullElse(metadata.getOriginalLog(), OriginalLog.UNKNOWN);
+  }
+
+  /**
+   * A replica that opposes {@link #ownDigest} is no evidence against the entries that it shares.
+   */
+  private OriginalLog findOpposingLog(Message.StateOrigin origin, long digest) {
+    OriginalLog log = origin.log();
+    boolean sharesTail =
+        digest == ownDigest
+            && origin.tailDigest() != Digests.NONE
+            && log.lastIndex() <= scannedIndex
+            && origin.tailDigest()
+                == tailDigests.findDigest(origin.tailStartIndex(), log.lastIndex());
+    return sharesTail ? new OriginalLog(origin.tailStartIndex(), log.commitIndex()) : log;
   }
 
   private boolean hasReportedVersions(int peer) {
@@ -222,16 +257,19 @@ public final class StateComparison implements LogListener {
     for (int replica = 0; replica < origins.length; replica++) {
       long vote = replica == context.getSelf() ? getDigest() : getPeerDigest(replica);
       Message.StateOrigin origin =
-          replica == context.getSelf() ? createOwnOrigin() : origins[replica];
+          replica == context.getSelf()
+              ? new Message.StateOrigin(ownDigest, getOriginalLog(), 0, Digests.NONE)
+              : origins[replica];
       if (vote == ABSTENTION) {
         continue;
       }
       if (origin != null) {
-        boolean supporting = vote == digest && origin.stateDigest() == digest;
-        if (!supporting && (isVote(vote) || isRunning(replica))) {
-          votes.addPresentOpponent(origin.log());
+        if (vote == digest && origin.stateDigest() == digest) {
+          votes.addVote(origin.log(), true);
+        } else if (isVote(vote) || isRunning(replica)) {
+          votes.addPresentOpponent(findOpposingLog(origin, digest));
         } else {
-          votes.addVote(origin.log(), supporting);
+          votes.addVote(findOpposingLog(origin, digest), false);
         }
       } else if (isOfEarlierProtocol(replica)) {
         votes.addVote(OriginalLog.UNKNOWN, vote == digest);

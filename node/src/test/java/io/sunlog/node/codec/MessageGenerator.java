@@ -141,7 +141,11 @@ public final class MessageGenerator {
             random.nextInt(1 << 16),
             random.nextInt(),
             new byte[random.nextInt(Message.LogFragment.MAX_BYTES + 1)]),
-        new Message.StateOrigin(random.nextLong(), new OriginalLog(nextCount(), nextCount())),
+        new Message.StateOrigin(
+            random.nextLong(),
+            new OriginalLog(nextCount(), nextCount()),
+            nextCount(),
+            random.nextLong()),
         new Message.LeaderLogTime(nextPosition(), nextCount()),
         new Message.ProxyOffer(1 << nextReplica()),
         new Message.RelayedReport(

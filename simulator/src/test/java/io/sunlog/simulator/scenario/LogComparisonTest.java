@@ -34,6 +34,12 @@ class LogComparisonTest extends Scenario {
   /** These receive none of the earlier release's entries from the sale on. */
   private int[] laggingReplicas = {};
 
+  /** These lack only the earlier release's last three commits. */
+  private int[] laggingReplicasAtStop = {};
+
+  /** If positive, only this many replicas receive an entry just before the stop. */
+  private int uncommittedEntryHolderCount;
+
   @BeforeEach
   void useSmallLimits() {
     useShortLinks();
@@ -282,14 +288,7 @@ class LogComparisonTest extends Scenario {
     builder.setLimits(Limits.DEFAULT);
     laggingReplicas = new int[] {4, 5, 6, 7, 8};
     stopEarlierReleaseBeforeItStoresTheCommit(SEAT);
-    // The simulator accepts a forked entry only before a snapshot, so only the reports differ.
-    network.rewriteMessagesFrom(
-        ReplicaSets.of(0) | ReplicaSets.of(1),
-        message ->
-            message instanceof Message.StateOrigin origin
-                ? new Message.StateOrigin(~origin.stateDigest(), origin.log())
-                : message);
-    network.dropMessages(Messages.isTo(0, 1).and(hasType(Message.StateOrigin.class)));
+    reportForkedTail(0, 1);
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     cluster.runFor(ofSeconds(5));
@@ -333,15 +332,84 @@ class LogComparisonTest extends Scenario {
     submitOrder(TOKYO_1, SEAT + 1);
     cluster.runFor(ofMillis(50));
     stopEarlierRelease();
-    network.rewriteMessagesFrom(
-        ReplicaSets.of(0),
-        message ->
-            message instanceof Message.StateOrigin origin
-                ? new Message.StateOrigin(~origin.stateDigest(), origin.log())
-                : message);
-    network.dropMessages(Messages.isTo(0).and(hasType(Message.StateOrigin.class)));
+    reportForkedTail(0);
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     assertWritesResume(getReplicasExcept(TOKYO_1));
+  }
+
+  /**
+   * Of a sale's three holders, replica 2 has lost its disk, and replica 0 stands for the reverted
+   * leader. So replica 1 is the only holder of its side.
+   */
+  @Test
+  void copiesDoNotOutvoteTheLastHolderOfAnUnstoredCommit() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {3, 4, 5, 6, 7, 8};
+    stopEarlierReleaseBeforeItStoresTheCommit(SEAT);
+    getReplica(2).wipeDisk();
+    reportForkedTail(1);
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+    cluster.runFor(ofSeconds(5));
+    Call order = submitOrder(0, SEAT + 1);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(order.isOk()).isFalse();
+  }
+
+  /** The replicas diverged long before the stop, and only the first ones have the last entry. */
+  @ParameterizedTest(name = "{0} diverged of {1} holders, {2} replicas down")
+  @CsvSource({"2, 2, 0", "1, 2, 0", "1, 1, 1"})
+  void divergedReplicasWithTheLongestLogsStopNoOther(
+      int divergedCount, int holderCount, int absentCount) throws IOException {
+    uncommittedEntryHolderCount = holderCount;
+    stopWithDivergedReplicas(IntStream.range(0, divergedCount).toArray());
+    int runningCount = REPLICA_COUNT - absentCount;
+
+    applyToReplicas(SimulatedReplica::startProcess, IntStream.range(0, runningCount).toArray());
+
+    assertWritesResume(IntStream.range(divergedCount, runningCount).toArray());
+    assertThat(readSeat(2, SEAT)).isEqualTo(SEAT_STATE_SOLD);
+  }
+
+  /** Of the three replicas that have stored the last commits, two diverged long before. */
+  @Test
+  void divergedMajorityOfTheLastQuorumStopsNoOther() throws IOException {
+    laggingReplicasAtStop = new int[] {3, 4, 5, 6, 7, 8};
+    stopWithDivergedReplicas(0, 1);
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    assertWritesResume(getReplicasExcept(0, 1));
+  }
+
+  /** Either side of the fork can have an acknowledged sale. */
+  @Test
+  @ExpectedToFail(value = "LOSS-313", withExceptions = AssertionError.class)
+  void writesResumeBesideTwoHoldersOfAForkInTheLastEntries() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {4, 5, 6, 7, 8};
+    stopEarlierReleaseBeforeItStoresTheCommit(SEAT);
+    reportForkedTail(0, 1);
+
+    applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
+
+    assertWritesResume(getReplicasExcept(0, 1));
+  }
+
+  /** The simulator accepts a forked entry only before a snapshot, so only the reports differ. */
+  private void reportForkedTail(int... replicas) {
+    network.rewriteMessagesFrom(
+        IntStream.of(replicas).map(ReplicaSets::of).sum(),
+        message ->
+            message instanceof Message.StateOrigin origin
+                ? new Message.StateOrigin(
+                    ~origin.stateDigest(),
+                    origin.log(),
+                    origin.tailStartIndex(),
+                    ~origin.tailDigest())
+                : message);
+    network.dropMessages(Messages.isTo(replicas).and(hasType(Message.StateOrigin.class)));
   }
 
   private void assertAllReplicasRun() {
@@ -368,6 +436,17 @@ class LogComparisonTest extends Scenario {
     Rule lag = dropEntriesToLaggingReplicas();
     sellSeat(TOKYO_1, seat);
     appendRecords(TOKYO_1);
+    if (uncommittedEntryHolderCount > 0) {
+      network.isolateReplicas(
+          IntStream.range(uncommittedEntryHolderCount, REPLICA_COUNT).toArray());
+      submitWrite(TOKYO_1, InventoryRequests.appendRecord(16));
+      cluster.runFor(ofMillis(50));
+    } else if (laggingReplicasAtStop.length > 0) {
+      network.isolateReplicas(laggingReplicasAtStop);
+      for (int number = 0; number < 3; number++) {
+        awaitOk(submitWrite(TOKYO_1, InventoryRequests.appendRecord(16)));
+      }
+    }
     stopEarlierRelease();
     lag.releaseMessages();
   }

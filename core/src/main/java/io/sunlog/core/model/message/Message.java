@@ -148,8 +148,17 @@ public sealed interface Message {
     public static final int FIRST_PROTOCOL = 5;
   }
 
-  /** Tells which entries the unconfirmed {@link Heartbeat#stateDigest}, or 0, is a vote on. */
-  record StateOrigin(@Wire.Signed long stateDigest, OriginalLog log) implements Message {
+  /**
+   * Tells which entries the unconfirmed {@link Heartbeat#stateDigest}, or 0, is a vote on.
+   *
+   * @param tailDigest of the entries of {@code log} after {@code tailStartIndex}, or 0
+   */
+  record StateOrigin(
+      @Wire.Signed long stateDigest,
+      OriginalLog log,
+      long tailStartIndex,
+      @Wire.Signed long tailDigest)
+      implements Message {
     public static final int FIRST_PROTOCOL = 5;
   }
 
