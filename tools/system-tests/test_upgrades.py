@@ -49,6 +49,10 @@ def start_new_release(cluster, *replica_ids):
     cluster.start_replicas(*replica_ids)
 
 
+def supports_rolling_restart(cluster):
+    return cluster.get_status("a-1").get("versions", {}).get("protocol", 0) >= MIN_PROTOCOL
+
+
 def list_openings(cluster):
     """Returns the Unix times of the announced sales."""
     status = cluster.get_status(cluster.wait_for_leader())
@@ -130,7 +134,7 @@ class UpgradeTest(SystemTest):
 
     def test_rolling_restart(self):
         with self.check_upgrade() as cluster:
-            rolling = cluster.get_status("a-1").get("versions", {}).get("protocol", 0) >= MIN_PROTOCOL
+            rolling = supports_rolling_restart(cluster)
             for replica_ids in [[item] for item in cluster.ids] if rolling else [cluster.ids]:
                 cluster.stop_replicas(*replica_ids)
                 start_new_release(cluster, *replica_ids)
@@ -139,6 +143,7 @@ class UpgradeTest(SystemTest):
 
     def test_old_release_refuses_the_directory_and_its_peers(self):
         cluster = self.start_release()
+        rolling = supports_rolling_restart(cluster)
         cluster.stop_replicas()
         start_new_release(cluster)
         cluster.wait_until_ready()
@@ -149,12 +154,30 @@ class UpgradeTest(SystemTest):
         self.assertTrue(cluster.find_log_lines("a-3", "has format version"))
         cluster.wipe_replicas("a-3")
         cluster.start_replicas("a-3")
-        for item in ("a-3", "a-1"):
-            wait_until(lambda: cluster.find_log_lines(item, "protocol versions"), f"a refusal at {item}")
+        if rolling:
+            self.assertEqual(cluster.processes["a-3"].wait(60), 1)
+        else:
+            for item in ("a-3", "a-1"):
+                wait_until(lambda: cluster.find_log_lines(item, "protocol versions"), f"a refusal at {item}")
         self.assertFalse(cluster.get_status("a-3").get("ready"))
         cluster.stop_replicas("a-3")
         start_new_release(cluster, "a-3")
         cluster.wait_until_ready()
+
+    def test_return_to_the_old_release_on_an_empty_directory(self):
+        with self.check_upgrade() as cluster:
+            if not supports_rolling_restart(cluster):
+                self.skipTest("the release does not run beside this one")
+            for item in ("a-2", "a-3"):
+                cluster.stop_replicas(item)
+                start_new_release(cluster, item)
+                cluster.wait_until_ready()
+            cluster.program = RELEASED_PROGRAM
+            for item in ("a-3", "a-2"):
+                cluster.stop_replicas(item)
+                cluster.wipe_replicas(item)
+                cluster.start_replicas(item)
+                cluster.wait_until_ready()
 
     def test_kill_of_the_old_release(self):
         with self.check_upgrade() as cluster:

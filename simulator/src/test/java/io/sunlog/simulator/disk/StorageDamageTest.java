@@ -230,7 +230,7 @@ class StorageDamageTest {
     checksum.update(header.putInt(12, 9).position(8));
     disk.openFile("identity").write(header.putInt(4, (int) checksum.getValue()).rewind(), 0);
     assertThatThrownBy(() -> recoverState(disk))
-        .hasMessage("memory:/identity has format version 9; expected version 1 to 4");
+        .hasMessage("memory:/identity has format version 9; expected version 1 to 5");
   }
 
   @Test

@@ -9,7 +9,7 @@ public final class Versions {
   public static final int MIN_PROTOCOL = 4;
 
   /** The highest format version of a file in a data directory. */
-  public static final int DATA_DIRECTORY_FORMAT = 4;
+  public static final int DATA_DIRECTORY_FORMAT = 5;
 
   public static final int BACKUP_FORMAT = 4;
 
