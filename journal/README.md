@@ -659,6 +659,7 @@ Bugs:
 - [Independent test of the speed changes](independent-test-of-the-speed-changes.md)
 - [Audit at the peak load](audit-at-the-peak.md)
 - [The final check at scale](final-check-at-scale.md)
+- [The data directory has format 5](data-directory-format-5.md)
 - [Review of the last losses and of the replaced tests](review-of-the-last-losses-and-replaced-tests.md)
 - [A model's review as a user](user-review.md)
 - [Design review](design-review.md)
