@@ -1,5 +1,6 @@
 package io.sunlog.archive;
 
+import io.sunlog.archive.store.StoreFullException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -72,7 +73,17 @@ final class Maintainer {
         failureListener.accept("Cannot check the archive", e);
       }
     }
-    if (!writer.hasWritten() || clock.readNanos() - nextBaseNanos < 0) {
+    if (clock.readNanos() - nextBaseNanos < 0) {
+      return;
+    }
+    if (writer.isStoreFull()) {
+      // No base can end now. The pruning is repeated with the first segments, in case it fails.
+      pruned = false;
+      pruneArchive();
+      delayRetry();
+      return;
+    }
+    if (!writer.hasWritten()) {
       return;
     }
     if (isBaseDue() || writer.getWrittenBytes() >= dueBytes) {
@@ -169,22 +180,26 @@ final class Maintainer {
     } catch (ArchiveException e) {
       throw e;
     } catch (IOException e) {
+      pruned &= !(e instanceof StoreFullException);
       failureListener.accept("Cannot archive a base", e);
     }
     if (base != null && base.equals(findCurrentBase())) {
       retryDelay = MIN_RETRY_DELAY;
     } else {
-      nextBaseNanos = clock.readNanos() + retryDelay.toNanos();
-      retryDelay =
-          Duration.ofMillis(Math.min(2 * retryDelay.toMillis(), MAX_RETRY_DELAY.toMillis()));
+      delayRetry();
     }
+  }
+
+  private void delayRetry() {
+    nextBaseNanos = clock.readNanos() + retryDelay.toNanos();
+    retryDelay = Duration.ofMillis(Math.min(2 * retryDelay.toMillis(), MAX_RETRY_DELAY.toMillis()));
   }
 
   /** A failure costs only space, and the next base repeats the work. */
   private void pruneArchive() {
     Duration retention = options.retention();
     try {
-      if (retention != null) {
+      if (retention != null && writer.findDurableHeader() != null) {
         new Pruner(archive, writer).pruneArchive(retention);
       }
     } catch (IOException e) {

@@ -1,12 +1,14 @@
 package io.sunlog.archive;
 
 import io.sunlog.archive.BaseManifest.ChunkId;
+import io.sunlog.archive.store.StoreFullException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes what no restore within the retention needs. A segment announces the archive's new start
- * before the first deletion, and the next call completes an interrupted one. It reads no wall
- * clock.
+ * before the first deletion, or after the last if the store is full, and the next call completes an
+ * interrupted one. It reads no wall clock.
  */
 record Pruner(Archive archive, SegmentWriter writer) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Pruner.class);
@@ -34,23 +36,31 @@ record Pruner(Archive archive, SegmentWriter writer) {
         listUnusedChunks(bases.subList(bases.indexOf(first), bases.size()));
     long lastSegment =
         header.getLastSegment(Objects.requireNonNull(header.findTimeline(first.index())));
-    SegmentHeader pruned =
-        writer.changeTimelines(
-            generation,
-            // A recovery since the choice of the base may need an earlier one.
-            timelines ->
-                timelines.size() > header.timelines().size()
-                    ? timelines
-                    : dropBefore(first, lastSegment, timelines));
-    if (!first.equals(pruned.timelines().getFirst().firstBase())
-        || pruned.timelines().getFirst().firstIndex() != first.index()) {
+    // A recovery since the choice of the base may need an earlier one.
+    UnaryOperator<List<Timeline>> change =
+        timelines ->
+            timelines.size() > header.timelines().size()
+                ? timelines
+                : dropBefore(first, lastSegment, timelines);
+    Timeline start;
+    boolean announced = true;
+    try {
+      start = writer.changeTimelines(generation, change).timelines().getFirst();
+    } catch (StoreFullException _) {
+      start = writer.changeTimelinesInMemory(generation, change).getFirst();
+      announced = false;
+    }
+    if (!first.equals(start.firstBase()) || start.firstIndex() != first.index()) {
       return;
     }
-    long firstSegment = pruned.getFirstSegment();
+    long firstSegment = start.firstSegment();
     deleteObjects(bases.subList(0, bases.indexOf(first)).stream().map(BaseId::getKey));
     deleteObjects(archive.listHeadKeys(firstSegment).stream());
     deleteObjects(archive.listSegments(0, firstSegment).stream().map(Archive::getSegmentKey));
     deleteObjects(unusedChunkKeys.stream());
+    if (!announced) {
+      var _ = writer.changeTimelines(generation, UnaryOperator.identity());
+    }
   }
 
   private static List<Timeline> dropBefore(

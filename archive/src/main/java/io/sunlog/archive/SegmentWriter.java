@@ -1,6 +1,7 @@
 package io.sunlog.archive;
 
 import io.sunlog.archive.store.ObjectStore;
+import io.sunlog.archive.store.StoreFullException;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.core.model.log.LogEntry;
@@ -75,6 +76,7 @@ final class SegmentWriter {
   private boolean padded;
   private long lastUploadNanos;
   private boolean lossReported;
+  private volatile boolean storeFull;
 
   /** Whether the next segment also writes {@link Archive#HEAD}, so that it cannot expire. */
   private boolean renewsHead;
@@ -123,6 +125,11 @@ final class SegmentWriter {
   boolean hasWritten() {
     SegmentHeader header = durableHeader;
     return header != null && header.writerId() == writerId;
+  }
+
+  /** Returns whether the last write of a segment has failed for lack of space, without blocking. */
+  boolean isStoreFull() {
+    return storeFull;
   }
 
   /** Returns the uncompressed size of the records that this writer has stored, without blocking. */
@@ -256,6 +263,23 @@ final class SegmentWriter {
     return writeSegment();
   }
 
+  /**
+   * As {@link #changeTimelines}, for a full store: a read shows that no writer has taken over, and
+   * the next new segment has the result.
+   */
+  synchronized List<Timeline> changeTimelinesInMemory(
+      int expectedGeneration, UnaryOperator<List<Timeline>> change) throws IOException {
+    SegmentHeader last = findLastHeader();
+    if (generation.get() != expectedGeneration
+        || last == null
+        || !(last.equals(durableHeader) || (upload != null && last.equals(upload.header)))) {
+      throw new IOException(
+          store.getLocation("") + " does not end with this writer's last segment");
+    }
+    timelines = change.apply(listCurrentTimelines());
+    return timelines;
+  }
+
   /** Writes the records, if any, as the next segment. It can be repeated after an exception. */
   synchronized SegmentHeader writeSegment() throws IOException {
     finishUpload();
@@ -291,11 +315,18 @@ final class SegmentWriter {
     byte[] object = upload.object;
     String key = Archive.getSegmentKey(header.number());
     long startNanos = clock.readNanos();
-    boolean isHeadCurrent = verifyLastSegment(header);
-    if (!(store.createObject(key, object) || Arrays.equals(store.readObject(key), object))) {
-      throw createConflict(header.number());
+    try {
+      boolean isHeadCurrent = verifyLastSegment(header);
+      if (!(store.createObject(key, object) || Arrays.equals(store.readObject(key), object))) {
+        throw createConflict(header.number());
+      }
+      archive.writeHead(
+          header, isHeadCurrent && hasWritten() && !renewsHead ? durableHeader : null);
+    } catch (IOException e) {
+      storeFull = e instanceof StoreFullException;
+      throw e;
     }
-    archive.writeHead(header, isHeadCurrent && hasWritten() && !renewsHead ? durableHeader : null);
+    storeFull = false;
     upload = null;
     lossReported = false;
     renewsHead = false;

@@ -1,6 +1,7 @@
 package io.sunlog.archive;
 
 import io.sunlog.archive.store.ObjectStore;
+import io.sunlog.archive.store.StoreFullException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -22,7 +23,7 @@ final class MemoryStore implements ObjectStore {
 
   private void requireSpace(byte[] content) throws IOException {
     if (capacityBytes != Long.MAX_VALUE && computeSizeBytes() + content.length > capacityBytes) {
-      throw new IOException("No space left on device");
+      throw new StoreFullException("No space left on device", null);
     }
   }
 

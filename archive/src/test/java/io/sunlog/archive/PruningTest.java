@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class PruningTest {
@@ -138,8 +138,8 @@ final class PruningTest {
     assertThat(reader.verifyObjects()).containsExactly("memory/" + key + " is missing");
   }
 
+  /** OTHER-707. */
   @Test
-  @ExpectedToFail(value = "OTHER-707", withExceptions = AssertionError.class)
   void shorterRetentionFreesAFullStore() throws Exception {
     ScriptedArchive full = new ScriptedArchive(null);
     full.runWriter(Duration.ofMinutes(5));
@@ -157,5 +157,83 @@ final class PruningTest {
     }
 
     assertThat(full.store.computeSizeBytes()).isLessThan(full.store.capacityBytes);
+  }
+
+  /** The writer is killed after {@code stepCount} steps of its changes, if it takes that many. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 6, 9, 15, 30, 60, 75, 90, 1000})
+  void pruningOfAFullStoreKeepsTheRetentionAndResumesTheFeed(int stepCount) throws Exception {
+    ScriptedArchive full = new ScriptedArchive(null);
+    full.runWriter(Duration.ofMinutes(4));
+    long keptIndex = full.archiveCommand();
+    full.runWriter(Duration.ofSeconds(80));
+    fillStore(full, Duration.ofSeconds(100));
+    long pendingIndex = full.cluster.getLastIndex();
+
+    full.stepsBeforeKill.set(stepCount);
+    full.archiver.getMaintainer().runStep();
+    full.verifyRestore(keptIndex, directory);
+    full.restartWriter();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      tryFollowFeed(full);
+      full.archiver.getMaintainer().runStep();
+    }
+
+    assertThat(full.openReader().verifyObjects()).isEmpty();
+    full.verifyRestore(keptIndex, directory);
+    full.verifyRestore(pendingIndex, directory);
+    full.verifyRestore(full.archiveCommand(), directory);
+  }
+
+  @Test
+  void fullStoreKeepsWhatTheRetentionNeeds() throws Exception {
+    ScriptedArchive full = new ScriptedArchive(null);
+    full.runWriter(Duration.ofMinutes(3));
+    List<String> keys = full.store.listKeys("");
+    fillStore(full, Duration.ofMinutes(5));
+
+    full.cluster.advanceTime(Duration.ofHours(1));
+    tryFollowFeed(full);
+    full.archiver.getMaintainer().runStep();
+
+    assertThat(full.store.listKeys("")).isEqualTo(keys);
+  }
+
+  @Test
+  void replacedWriterDeletesNothingFromAFullStore() throws Exception {
+    ScriptedArchive full = new ScriptedArchive(null);
+    full.runWriter(Duration.ofMinutes(3));
+    fillStore(full, Duration.ofSeconds(1));
+    Archiver replaced = full.archiver;
+    full.store.capacityBytes = Long.MAX_VALUE;
+    full.retention = null;
+    full.restartWriter();
+    String headKey = full.store.listKeys("heads").getLast();
+    byte[] head = full.store.readObject(headKey);
+    full.archiveCommand();
+    // The successor has found space for its segments, but not for its head.
+    full.store.replaceObject(headKey, head);
+    full.store.capacityBytes = full.store.computeSizeBytes();
+    List<String> keys = full.store.listKeys("");
+
+    replaced.getMaintainer().runStep();
+
+    assertThat(full.store.listKeys("")).isEqualTo(keys);
+  }
+
+  /** Restarts the writer with {@code retention} on a store that has no space for its segment. */
+  private static void fillStore(ScriptedArchive full, Duration retention) throws IOException {
+    full.store.capacityBytes = full.store.computeSizeBytes();
+    full.retention = retention;
+    full.restartWriter();
+    assertThatThrownBy(full::archiveCommand).hasMessageContaining("No space left");
+  }
+
+  private static void tryFollowFeed(ScriptedArchive full) {
+    try {
+      full.followFeed();
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("No space left");
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.sunlog.archive.store;
 
 import io.sunlog.node.StableApi;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,6 +28,9 @@ public final class DirectoryStore implements ObjectStore {
 
   /** An older temporary file belongs to a process that was killed. */
   private static final Duration MAX_TEMPORARY_AGE = Duration.ofHours(1);
+
+  /** A failed write counts as one to a full volume unless its content would leave this free. */
+  private static final long MIN_USABLE_BYTES = 1 << 20;
 
   private final Path root;
   private final AtomicBoolean written = new AtomicBoolean();
@@ -114,8 +118,21 @@ public final class DirectoryStore implements ObjectStore {
         }
       }
     } catch (IOException e) {
-      throw createFailure("write", key, e);
+      IOException failure = createFailure("write", key, e);
+      throw lacksSpace(e, content.length)
+          ? new StoreFullException(failure.getMessage(), e)
+          : failure;
     }
+  }
+
+  /** The locale can translate the message, and the free space shows neither quotas nor inodes. */
+  private boolean lacksSpace(IOException failure, int contentBytes) {
+    String message = String.valueOf(failure.getMessage());
+    File volume = root.toFile();
+    return message.contains("No space left on device")
+        || message.contains("quota exceeded")
+        || (volume.getTotalSpace() > 0
+            && volume.getUsableSpace() < contentBytes + MIN_USABLE_BYTES);
   }
 
   /** Unlike a rename, a link fails atomically if the name exists. */
