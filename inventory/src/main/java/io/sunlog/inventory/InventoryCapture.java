@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,14 +93,8 @@ final class InventoryCapture implements PagedSnapshot {
 
   @Override
   public synchronized void markSaved(StoredBytes content) {
-    long eventBytes = pages.stream().mapToLong(CatalogPage::getEventBytes).sum();
-    long endOffset =
-        content.getLength()
-            - Long.BYTES
-            - countCatalogBytes()
-            - sharedParts.stream().mapToLong(MeasuredPart::getLength).sum()
-            - streams.bodyBytes()
-            - END_BYTES;
+    long eventBytes = countEventBytes();
+    long endOffset = content.getLength() - countTrailerBytes();
     store.switchCatalog(
         captureNumber,
         previous,
@@ -109,8 +104,26 @@ final class InventoryCapture implements PagedSnapshot {
   }
 
   @Override
+  public synchronized OptionalLong getSavedBytes() {
+    return OptionalLong.of(HEADER_BYTES + countEventBytes() + countTrailerBytes());
+  }
+
+  @Override
   public Runnable retainParts() {
     return store.retainCapture(captureNumber);
+  }
+
+  private long countEventBytes() {
+    return pages.stream().mapToLong(CatalogPage::getEventBytes).sum();
+  }
+
+  /** Returns the size of all that follows the events' parts. */
+  private long countTrailerBytes() {
+    return END_BYTES
+        + streams.bodyBytes()
+        + sharedParts.stream().mapToLong(MeasuredPart::getLength).sum()
+        + countCatalogBytes()
+        + Long.BYTES;
   }
 
   private long countCatalogBytes() {

@@ -331,6 +331,11 @@ public final class Applier {
     return memoryUse;
   }
 
+  /** Returns the size that the applied state machine would have in a snapshot. */
+  public long estimateStoredBytes() {
+    return state.estimateStoredBytes(memoryUse.stateBytes());
+  }
+
   /** Returns what the applied state has scheduled by the wall clock. */
   public Timetable getTimetable() {
     return timetable;
@@ -378,7 +383,7 @@ public final class Applier {
                     "a capture at index %d is published at %d",
                     index,
                     state.getIndex());
-                callback.accept(state.createSnapshot(capture));
+                callback.accept(state.createSnapshot(capture, memoryUse.stateBytes()));
               });
         });
   }

@@ -10,6 +10,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.memory.HeapShares;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.tuning.ReadStrategy;
 import io.sunlog.simulator.cluster.Call;
@@ -182,11 +183,62 @@ class MemoryBudgetTest extends Scenario {
 
     startCluster();
 
+    // Two snapshots with 198 MiB of sessions fit, but not with the heap's 293.
+    awaitSessionBudget(345);
+  }
+
+  @Test
+  void volumeWithRoomDoesNotLimitTheSessions() {
+    Arrays.fill(heapBytes, 5L << 30);
+    builder.setVolumeSizes(_ -> 1L << 30);
+
+    startCluster();
+
+    awaitSessionBudget(512);
+  }
+
+  /** Each event has a modelled size of 3.2 MiB, and is stored in a few bytes. */
+  @Test
+  void sessionsGetTheRoomThatTheStoredInventoryLeaves() {
+    Arrays.fill(heapBytes, 5L << 30);
+    builder
+        .setVolumeSizes(_ -> 256 << 20)
+        .setLimits(new Limits.Builder().setSnapshotIntervalBytes(64 << 10).build());
+    startCluster();
+    awaitSessionBudget(93);
+
+    for (int number = 0; number < 6; number++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent("e" + number, 10_000_000)));
+    }
+    cluster.runFor(ofSeconds(1));
+    assertThat(getSessionBudgetMebibytes(TOKYO_1)).isBetween(50L, 60L);
+
+    for (int seat = 0; getEvents(ProtocolEvent.SNAPSHOT_SAVED).size() < REPLICA_COUNT; seat++) {
+      String buyer = "b".repeat(256);
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.createOrder("e0", buyer, seat)));
+    }
+    cluster.runFor(ofSeconds(1));
+    long restoredMebibytes = getSessionBudgetMebibytes(TOKYO_1);
+    assertThat(restoredMebibytes).isBetween(85L, 100L);
+
+    for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+      getReplica(replica).restartProcess();
+    }
+    cluster.runFor(ofSeconds(10));
+    sellSeat(TOKYO_1, SEAT);
+    assertThat(getSessionBudgetMebibytes(TOKYO_1)).isEqualTo(restoredMebibytes);
+  }
+
+  private void awaitSessionBudget(long mebibytes) {
     awaitStatus(
-        "a budget of 40 MiB for the sessions",
+        "a budget of " + mebibytes + " MiB for the sessions",
         status ->
             status.memory().budget() != null
-                && status.memory().budget().sessionBytes() == 40 << 20);
+                && status.memory().budget().sessionBytes() >> 20 == mebibytes);
+  }
+
+  private long getSessionBudgetMebibytes(int replica) {
+    return cluster.getStatus(replica).memory().budget().sessionBytes() >> 20;
   }
 
   private void resizeHeap(int replica, long newBytes, int limitingReplica) {

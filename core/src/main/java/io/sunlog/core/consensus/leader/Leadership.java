@@ -385,7 +385,10 @@ final class Leadership {
   private void appendBudgetIfChanged() {
     if (applier.getAppliedIndex() >= lastBudgetIndex) {
       Payload.MemoryBudget next =
-          local.peers().getHeaps().findNextBudget(applier.getMemoryUse().budget());
+          local
+              .peers()
+              .getHeaps()
+              .findNextBudget(applier.getMemoryUse().budget(), applier.estimateStoredBytes());
       if (next != null) {
         lastBudgetIndex = appendEntry(next);
       }

@@ -27,6 +27,7 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,9 @@ public final class AppliedState {
   private static final int HAS_FORMER_CLUSTER_ID = 2;
 
   /** A snapshot, {@code whole}, that ends with {@code stateMachine}. */
-  private record PagedState(Snapshot whole, PagedSnapshot stateMachine) implements PagedSnapshot {
+  private record PagedState(
+      Snapshot whole, PagedSnapshot stateMachine, LongConsumer savedBytesListener)
+      implements PagedSnapshot {
     @Override
     public void writeTo(DataOutputStream output) throws IOException {
       whole.writeTo(output);
@@ -60,6 +63,7 @@ public final class AppliedState {
     @Override
     public void markSaved(StoredBytes content) {
       stateMachine.markSaved(content);
+      stateMachine.getSavedBytes().ifPresent(savedBytesListener);
     }
 
     @Override
@@ -70,6 +74,10 @@ public final class AppliedState {
 
   private final ExecutionState executionState;
   private final GrantTable grants;
+
+  /** The thread that saves a snapshot sets it. */
+  private volatile StoredSize storedSize = StoredSize.NONE;
+
   private IndexSet lostIndexes = IndexSet.EMPTY;
   private @Nullable String formerClusterId;
   private WallClockOffset wallClockOffset = WallClockOffset.UNKNOWN;
@@ -224,11 +232,15 @@ public final class AppliedState {
 
   /** Captures a state that no replica uses yet. */
   public Snapshot captureSnapshot() {
-    return createSnapshot(executionState.captureSnapshot());
+    return createSnapshot(
+        executionState.captureSnapshot(), executionState.measureMemoryUse().stateBytes());
   }
 
-  /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
-  public Snapshot createSnapshot(ExecutionState.Capture capture) {
+  /**
+   * Returns the snapshot of which {@code capture}, taken at this index, is a part. The state
+   * machine then had {@code modelledBytes}.
+   */
+  public Snapshot createSnapshot(ExecutionState.Capture capture, long modelledBytes) {
     return assembleSnapshot(
         clusterVersion,
         retentionIndex,
@@ -238,7 +250,18 @@ public final class AppliedState {
         findLastEntryDigest(),
         capture,
         lostIndexes,
-        formerClusterId);
+        formerClusterId,
+        savedBytes -> storedSize = new StoredSize(savedBytes, modelledBytes));
+  }
+
+  /** Returns the size that the state machine would have in a snapshot, at {@code modelledBytes}. */
+  public long estimateStoredBytes(long modelledBytes) {
+    return storedSize.estimateBytes(modelledBytes);
+  }
+
+  /** Records that the state machine has just been opened from {@code storedBytes}. */
+  void recordStoredBytes(long storedBytes) {
+    storedSize = new StoredSize(storedBytes, executionState.measureMemoryUse().stateBytes());
   }
 
   /**
@@ -291,7 +314,8 @@ public final class AppliedState {
         /* lastEntryDigest= */ null,
         capture,
         LostIndexes.addRange(image.lostIndexes(), backupIndex + 1, image.index()),
-        formerClusterId);
+        formerClusterId,
+        _ -> {});
   }
 
   private static Snapshot assembleSnapshot(
@@ -303,7 +327,8 @@ public final class AppliedState {
       @Nullable EntryDigest lastEntryDigest,
       ExecutionState.Capture capture,
       IndexSet lostIndexes,
-      @Nullable String formerClusterId) {
+      @Nullable String formerClusterId,
+      LongConsumer savedBytesListener) {
     List<Snapshot> snapshots =
         List.of(
             captureProtocolState(
@@ -322,7 +347,7 @@ public final class AppliedState {
         Snapshot.concatenateParts(
             () -> snapshots.stream().flatMap(snapshot -> snapshot.getParts().stream()).toList());
     return capture.stateMachine() instanceof PagedSnapshot paged
-        ? new PagedState(whole, paged)
+        ? new PagedState(whole, paged, savedBytesListener)
         : whole;
   }
 

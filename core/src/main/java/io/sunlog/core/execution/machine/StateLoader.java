@@ -25,6 +25,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,9 +95,21 @@ public final class StateLoader implements SnapshotReader {
 
   @Override
   public void readFrom(DataInputStream input, Supplier<StoredBytes> remainder) throws IOException {
-    StateMachineFactory opener =
-        pagedFactory == null ? factory : new Opener(pagedFactory, remainder, limits.heapBytes());
-    loaded = startPaging(AppliedState.restoreSnapshot(input, opener, limits));
+    if (pagedFactory == null) {
+      readFrom(input);
+      return;
+    }
+    AtomicLong storedBytes = new AtomicLong();
+    Supplier<StoredBytes> measuredRemainder =
+        () -> {
+          StoredBytes content = remainder.get();
+          storedBytes.set(content.getLength());
+          return content;
+        };
+    Opener opener = new Opener(pagedFactory, measuredRemainder, limits.heapBytes());
+    AppliedState state = startPaging(AppliedState.restoreSnapshot(input, opener, limits));
+    state.recordStoredBytes(storedBytes.get());
+    loaded = state;
   }
 
   @Override

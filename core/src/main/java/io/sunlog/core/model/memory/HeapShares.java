@@ -25,12 +25,6 @@ public final class HeapShares {
   /** Leaves room for the feed's half of the volume, and for snapshot files that are half in use. */
   private static final int VOLUME_SHARE_DIVISOR = 4;
 
-  /** Every snapshot stores the sessions, so their budget is at most this part of the disk's. */
-  private static final int SESSION_DISK_DIVISOR = 4;
-
-  /** No volume lowers the sessions' budget below that of a heap of 256 MiB. */
-  private static final long MIN_DISK_SESSION_BYTES = 16L << 20;
-
   /** The resident part of a paged state, if the heap is unknown. */
   private static final long DEFAULT_RESIDENT_BYTES = 128L << 20;
 
@@ -41,18 +35,9 @@ public final class HeapShares {
     return Math.ceilDiv(volumeBytes, VOLUME_SHARE_DIVISOR);
   }
 
-  /** Returns {@code heapBudget} with the disk budget {@code diskBytes}, which is 0 if unknown. */
-  public static Payload.MemoryBudget addDiskBudget(
-      Payload.MemoryBudget heapBudget, long diskBytes) {
-    long maxSessionBytes =
-        diskBytes == 0
-            ? Long.MAX_VALUE
-            : Math.max(MIN_DISK_SESSION_BYTES, diskBytes / SESSION_DISK_DIVISOR);
-    return new Payload.MemoryBudget(
-        heapBudget.replica(),
-        heapBudget.stateBytes(),
-        Math.min(heapBudget.sessionBytes(), maxSessionBytes),
-        diskBytes);
+  /** Returns the size of the volume from which the disk budget {@code diskBytes} follows. */
+  public static long computeVolumeBytes(long diskBytes) {
+    return Math.min(diskBytes, Long.MAX_VALUE / VOLUME_SHARE_DIVISOR) * VOLUME_SHARE_DIVISOR;
   }
 
   /** Returns how much of a paged state stays in {@code heapBytes}, which are 0 if unknown. */

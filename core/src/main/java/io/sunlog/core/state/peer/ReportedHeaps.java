@@ -2,6 +2,7 @@ package io.sunlog.core.state.peer;
 
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.memory.HeapShares;
+import io.sunlog.core.model.memory.SessionDiskShare;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReportedMinimum;
 import io.sunlog.core.model.support.Timeouts;
@@ -33,8 +34,13 @@ public final class ReportedHeaps {
     sinceReport[peer].restart();
   }
 
-  /** Returns the budget that should replace {@code current}, or null if that should stay. */
-  public Payload.@Nullable MemoryBudget findNextBudget(Payload.@Nullable MemoryBudget current) {
+  /**
+   * Returns the budget that should replace {@code current}, or null if that should stay.
+   *
+   * @param storedBytes the size of the state machine in a snapshot
+   */
+  public Payload.@Nullable MemoryBudget findNextBudget(
+      Payload.@Nullable MemoryBudget current, long storedBytes) {
     ReportedMinimum minimum = findMinimum(heapBytes);
     if (minimum == null) {
       return null;
@@ -47,7 +53,15 @@ public final class ReportedHeaps {
       next = next.stateBytes() < current.stateBytes() ? next : current;
       diskBytes = Math.min(diskBytes, current.diskBytes());
     }
-    next = HeapShares.addDiskBudget(next, diskBytes);
+    long sessionBytes =
+        diskBytes == 0
+            ? next.sessionBytes()
+            : SessionDiskShare.selectBudget(
+                current == null ? 0 : current.sessionBytes(),
+                next.sessionBytes(),
+                HeapShares.computeVolumeBytes(diskBytes),
+                storedBytes);
+    next = new Payload.MemoryBudget(next.replica(), next.stateBytes(), sessionBytes, diskBytes);
     return next.equals(current) ? null : next;
   }
 
