@@ -383,7 +383,7 @@ public final class Applier {
                     "a capture at index %d is published at %d",
                     index,
                     state.getIndex());
-                callback.accept(state.createSnapshot(capture, memoryUse.stateBytes()));
+                callback.accept(state.createSnapshot(capture));
               });
         });
   }

@@ -232,15 +232,12 @@ public final class AppliedState {
 
   /** Captures a state that no replica uses yet. */
   public Snapshot captureSnapshot() {
-    return createSnapshot(
-        executionState.captureSnapshot(), executionState.measureMemoryUse().stateBytes());
+    return createSnapshot(executionState.captureSnapshot());
   }
 
-  /**
-   * Returns the snapshot of which {@code capture}, taken at this index, is a part. The state
-   * machine then had {@code modelledBytes}.
-   */
-  public Snapshot createSnapshot(ExecutionState.Capture capture, long modelledBytes) {
+  /** Returns the snapshot of which {@code capture}, taken at this index, is a part. */
+  public Snapshot createSnapshot(ExecutionState.Capture capture) {
+    long modelledBytes = capture.modelledBytes();
     return assembleSnapshot(
         clusterVersion,
         retentionIndex,
@@ -304,7 +301,12 @@ public final class AppliedState {
             List.of());
     ExecutionState.Capture capture =
         new ExecutionState.Capture(
-            null, WallClockOffset.UNKNOWN, OperatorState.EMPTY, sessions, image.stateMachine());
+            null,
+            WallClockOffset.UNKNOWN,
+            OperatorState.EMPTY,
+            sessions,
+            image.stateMachine(),
+            /* modelledBytes= */ 0);
     return assembleSnapshot(
         new Payload.ClusterVersion(Versions.PROTOCOL, image.version()),
         /* retentionIndex= */ 1,

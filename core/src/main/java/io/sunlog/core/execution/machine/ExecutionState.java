@@ -49,13 +49,14 @@ public final class ExecutionState {
     }
   }
 
-  /** The parts of a snapshot that this state contributes. */
+  /** The parts of a snapshot that this state contributes, and the state machine's size. */
   public record Capture(
       Payload.@Nullable MemoryBudget budget,
       WallClockOffset wallClockOffset,
       OperatorState operatorState,
       Snapshot sessions,
-      Snapshot stateMachine) {}
+      Snapshot stateMachine,
+      long modelledBytes) {}
 
   private final SessionTable sessions;
   private final StateMachine stateMachine;
@@ -182,7 +183,8 @@ public final class ExecutionState {
         wallClockOffset,
         operatorState,
         sessions.captureSnapshot(),
-        stateMachine.captureSnapshot());
+        stateMachine.captureSnapshot(),
+        stateMachine.getModelledBytes());
   }
 
   /** Returns the state machine's snapshot if that is canonical, and otherwise an empty one. */
