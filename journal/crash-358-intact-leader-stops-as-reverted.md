@@ -55,3 +55,22 @@ A predecessor that restarts without the commits of two takeovers in one term sti
 
 **Tests.** `intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease` was the expected failure. `intactFollowerKeepsRunningBesideASnapshotOfAnEarlierRelease` and `RevertedMachineTest.forkFromBeforeALeadersFirstCommitDoesNotStopItsSuccessor` show the two stops, and failed before.
 `intactLeaderRejoinsWithoutARestartBesideASnapshotOfAnEarlierRelease` asserted the flag in the run that now has none, so it erases every peer's digests. `intactDiskIsNotFlaggedIfNoPeerCanConfirmItsLastEntry` is expected to fail.
+
+## The last two stops
+
+Both were scripted first, and both were real.
+
+**A start that has followed a leader.** The stop protects acknowledgements of the entries that the flag discards, but any message of a leader counted as one. A former leader rejects every append after its commit index until the leader has sent those entries again, so usually it has acknowledged none.
+It now keeps running unless it has led, or has accepted an append beyond its commit index. A leader that sends such an append has the entries in its log, and its check confirms them.
+
+**A predecessor that restarts without its commits.** The commit index was stored once a second. A takeover now stores it, in the metadata write that it already needs for `hasOwnTail`.
+
+| Option | Verdict |
+|---|---|
+| At a start, commit the log through the predecessor's first entry | Rejected by reading: nothing on the disk proves that this entry was committed at the takeover |
+| Name itself without a commit index that shows it | The sender could be the successor, and a reverted receiver would continue |
+| **Store the commit index at the takeover** | Chosen. It costs no write, and changes no format |
+
+Only the durable part of the commit index is stored. So by reading, the stop remains possible if a reverted leader's disk had not even synced its predecessor's first entry at the takeover, or it did not know that entry as committed.
+
+**Tests.** `MissingDigestTest.intactFollowerRejoinsWithoutARestartIfNoPeerCanConfirmItsLastEntry` and `RevertedMachineTest.forkOfALeaderThatRestartsJustAfterTwoHandoffsDoesNotStopItsSuccessor` failed before. The flag of an intact disk remains.

@@ -303,7 +303,7 @@ public final class Recovery implements LogListener {
     stopWhenDurable(reason + "; restart the replica, and it will rejoin");
   }
 
-  /** Only a start that has neither led nor followed may continue after this. */
+  /** Only a start that has acknowledged no uncommitted entry may continue after this. */
   void flagDiskAndDiscardOwnTail(String reason) {
     flagDisk(reason);
     if (metadata.hasOwnTail()) {

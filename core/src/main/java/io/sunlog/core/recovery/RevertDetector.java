@@ -104,6 +104,9 @@ public final class RevertDetector implements LogListener {
 
   private @Nullable Incomparable incomparable;
 
+  /** The highest index that this start may have acknowledged; the maximum once it has led. */
+  private long acknowledgedIndex;
+
   /**
    * Whether this start has kept all its connections since it last took over, and so was not
    * reverted.
@@ -211,8 +214,10 @@ public final class RevertDetector implements LogListener {
 
   public void recordAppend(int sender, Message.Append append) {
     recovery.getOwnEntries().recordAcceptedAppend();
+    acknowledgedIndex = Math.max(acknowledgedIndex, append.previous().index());
     if (!append.entries().isEmpty()) {
       peers[sender].lastSentEntry = append.entries().getLast();
+      acknowledgedIndex = Math.max(acknowledgedIndex, append.entries().getLast().getLastIndex());
     }
   }
 
@@ -273,8 +278,8 @@ public final class RevertDetector implements LogListener {
   /**
    * Ends the wait for a match. A voter does not wait, as the peers' checks precede its promotion.
    *
-   * <p>An unknown digest may hide a fork, but that of an earlier start. One that has neither led
-   * nor followed has acknowledged nothing, so it can rejoin without a new boot id.
+   * <p>An unknown digest may hide a fork, but that of an earlier start. One that has acknowledged
+   * none of the entries that it discards can rejoin without a new boot id.
    */
   public void advanceTime() {
     Incomparable pending = incomparable;
@@ -286,7 +291,7 @@ public final class RevertDetector implements LogListener {
       String reason =
           "the snapshot of %s is of an earlier release, and no peer confirms this log's last entries"
               .formatted(context.getReplicaId(pending.peer()));
-      if (local.terms().getLeaderMessageCount() == 0) {
+      if (acknowledgedIndex <= log.getCommitIndex()) {
         recovery.flagDiskAndDiscardOwnTail(reason);
       } else if (!recovery.isStopping()) {
         recovery.stopAsReverted(reason);
@@ -372,6 +377,11 @@ public final class RevertDetector implements LogListener {
   private void recordTakeover(int leader) {
     metadata.setOwnTail(leader == context.getSelf());
     connectedSinceTakeover = true;
+    if (leader == context.getSelf()) {
+      acknowledgedIndex = Long.MAX_VALUE;
+      // After a restart, only this index tells a successor that this replica is its predecessor.
+      recovery.saveCommitIndex();
+    }
   }
 
   private boolean hasPassedChecks(int peer) {

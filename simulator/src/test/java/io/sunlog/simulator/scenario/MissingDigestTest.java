@@ -119,6 +119,31 @@ class MissingDigestTest extends Scenario {
     assertThat(getReporters(DISK_FLAGGED)).isEmpty();
   }
 
+  /** No digest of another peer arrives, as if they had compacted their logs past the entry. */
+  @Test
+  void intactFollowerRejoinsWithoutARestartIfNoPeerCanConfirmItsLastEntry() {
+    restartLeaderBesideSnapshotWithoutDigest();
+    network.releaseAllRules();
+    network.rewriteMessagesFrom(ReplicaSets.of(SEOUL), MissingDigestTest::eraseDigests);
+    network.dropMessages(
+        isTo(TOKYO_1).and(isFrom(SEOUL).negate()).and(hasType(Message.ContinuityCheck.class)));
+    network.dropMessages(isTo(TOKYO_1, SEOUL).and(carriesEntry(_ -> true)));
+    network.dropMessages(isFrom(TOKYO_1, SEOUL).and(hasType(Message.VoteRequest.class)));
+    Rule snapshotHolder = network.holdMessages(isFrom(SEOUL).and(isTo(TOKYO_1)));
+    pollUntil("another leader", () -> cluster.getStatus(TOKYO_1).leader() > TOKYO_1);
+    cluster.runFor(ofSeconds(1));
+    // The promotion has ended the monitor's permission of a flag.
+    getReplica(TOKYO_1).corruptDisk(_ -> {});
+
+    snapshotHolder.releaseMessages();
+
+    assertThatCode(() -> cluster.runFor(ofSeconds(2))).doesNotThrowAnyException();
+    assertThat(getReporters(DISK_FLAGGED)).containsExactly(TOKYO_1);
+    healAndCheckHistory();
+    assertThat(getReporters(REJOINED)).containsExactly(TOKYO_1);
+    assertThat(getReplica(TOKYO_1).getStopReason()).isNull();
+  }
+
   @Test
   void intactDiskIsNotFlaggedBesideASnapshotOfAnEarlierRelease() {
     restartLeaderBesideSnapshotWithoutDigest();

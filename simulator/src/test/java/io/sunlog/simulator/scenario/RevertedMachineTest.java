@@ -375,6 +375,25 @@ class RevertedMachineTest extends GrantScenario {
     assertForkDoesNotStopTheSuccessor(snapshot, reverted, restarts);
   }
 
+  /** The commit index is stored once a second, and a power loss can drop the commit position. */
+  @Test
+  void forkOfALeaderThatRestartsJustAfterTwoHandoffsDoesNotStopItsSuccessor() {
+    SimulatedReplica snapshot = takeOverWithoutACommit();
+    SimulatedReplica reverted = takeOverWithoutACommit();
+    network.releaseAllRules();
+    assertForkDoesNotStopTheSuccessor(
+        snapshot,
+        reverted,
+        () -> {
+          cluster.runFor(ofMillis(30));
+          reverted.killProcess();
+          assertThatCode(() -> reverted.getFileSystem().deleteFile("commit-position"))
+              .doesNotThrowAnyException();
+          reverted.startProcess();
+          cluster.runFor(ofMillis(100));
+        });
+  }
+
   private SimulatedReplica takeOverWithoutACommit() {
     startCluster();
     moveLeader(TOKYO_2);
@@ -387,6 +406,19 @@ class RevertedMachineTest extends GrantScenario {
 
   private void assertForkDoesNotStopTheSuccessor(
       SimulatedReplica snapshot, SimulatedReplica reverted, boolean restarts) {
+    assertForkDoesNotStopTheSuccessor(
+        snapshot,
+        reverted,
+        () -> {
+          cluster.awaitEvent(LEADER_STEPPED_DOWN);
+          if (restarts) {
+            reverted.restartProcess();
+          }
+        });
+  }
+
+  private void assertForkDoesNotStopTheSuccessor(
+      SimulatedReplica snapshot, SimulatedReplica reverted, Runnable endLeadership) {
     sellSeat(TOKYO_1, SEAT);
     moveLeader(LONDON_1);
     network.isolateReplicas(TOKYO_1);
@@ -398,10 +430,7 @@ class RevertedMachineTest extends GrantScenario {
     awaitIdleDisk(TOKYO_1).revertMachine(snapshot, true);
     reverted.expectFailure();
     List<Call> orders = Stream.generate(() -> submitOrder(TOKYO_1, SEAT)).limit(60).toList();
-    cluster.awaitEvent(LEADER_STEPPED_DOWN);
-    if (restarts) {
-      reverted.restartProcess();
-    }
+    endLeadership.run();
     assertThat(cluster.getStatus(LONDON_2).term()).isEqualTo(reverted.getStatus().term());
     assertThat(cluster.getStatus(LONDON_2).lastIndex())
         .isLessThan(reverted.getStatus().lastIndex());
