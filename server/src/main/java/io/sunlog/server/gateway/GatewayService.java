@@ -17,6 +17,7 @@ import io.sunlog.server.network.MemoryAccount;
 import io.sunlog.server.network.PollPacer;
 import io.sunlog.server.service.ApiService;
 import io.sunlog.server.service.BackupService;
+import io.sunlog.server.service.PendingRequestBudget;
 import io.sunlog.server.service.RequestExecutor;
 import io.sunlog.server.service.RequestForwarder;
 import io.sunlog.server.service.ResponseSink;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 
@@ -46,7 +46,7 @@ public final class GatewayService
 
   private final ClientNetwork network;
   private final StreamHub streams;
-  private final Semaphore largeRequestBytes;
+  private final PendingRequestBudget pendingRequestBudget;
   private final String clusterId;
   private final String gatewayId;
   private final Map<Outcome, LongAdder> outcomeCounts = new EnumMap<>(Outcome.class);
@@ -60,7 +60,7 @@ public final class GatewayService
       outcomeCounts.put(outcome, new LongAdder());
     }
     this.network = network;
-    largeRequestBytes = new Semaphore(Math.toIntExact(network.getMemoryLimitBytes()));
+    pendingRequestBudget = new PendingRequestBudget(Math.toIntExact(network.getMemoryLimitBytes()));
     client = SunlogClient.connect(upstream);
     for (EventExecutor loop : network.getEventLoops()) {
       clientsByLoop.put(loop, SunlogClient.connect(upstream.setEventLoopGroup((EventLoop) loop)));
@@ -78,7 +78,7 @@ public final class GatewayService
         this::recordOverload,
         sink,
         account,
-        largeRequestBytes);
+        pendingRequestBudget);
   }
 
   private void forwardRequest(

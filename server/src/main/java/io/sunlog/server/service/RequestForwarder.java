@@ -11,7 +11,6 @@ import io.sunlog.server.translation.EncodedFields;
 import io.sunlog.server.translation.Responses;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +28,6 @@ public final class RequestForwarder implements RequestExecutor {
   /** Only a write has nested messages, so a read of this size cannot have many objects. */
   private static final int MAX_PLAIN_READ_BYTES = 256;
 
-  /** The upstream client's limit on its calls bounds the requests that take up to this much. */
-  private static final int MAX_SMALL_REQUEST_BYTES = 4 << 10;
-
   /** A refusal would be no smaller than a response of this size. */
   private static final int MAX_UNCONDITIONAL_RESPONSE_BYTES = 128;
 
@@ -44,24 +40,22 @@ public final class RequestForwarder implements RequestExecutor {
   private final Runnable overloadRecorder;
   private final ResponseSink sink;
   private final MemoryAccount account;
-  private final Semaphore largeRequestBytes;
+  private final PendingRequestBudget budget;
 
   /**
    * @param upstream passes one response to its callback, on the event loop of {@code sink}
-   * @param largeRequestBytes the gateway's room for large requests. Unlike {@code account}, it
-   *     still counts one that stays in the upstream client after its connection has closed
    */
   public RequestForwarder(
       BiConsumer<Request, ForwardingCallback> upstream,
       Runnable overloadRecorder,
       ResponseSink sink,
       MemoryAccount account,
-      Semaphore largeRequestBytes) {
+      PendingRequestBudget budget) {
     this.upstream = upstream;
     this.overloadRecorder = overloadRecorder;
     this.sink = sink;
     this.account = account;
-    this.largeRequestBytes = largeRequestBytes;
+    this.budget = budget;
   }
 
   @Override
@@ -93,9 +87,7 @@ public final class RequestForwarder implements RequestExecutor {
     }
     MemoryAccount.Charge charge = account.createProcessingCharge();
     int heapBytes = estimateHeapBytes(request);
-    int largeBytes = heapBytes > MAX_SMALL_REQUEST_BYTES ? heapBytes : 0;
-    if (!charge.trySetBytes(heapBytes)
-        || (largeBytes > 0 && !largeRequestBytes.tryAcquire(largeBytes))) {
+    if (!charge.trySetBytes(heapBytes) || !budget.tryAcquireBytes(heapBytes)) {
       charge.setBytes(0);
       refuseForMemory(requestId);
       return;
@@ -106,9 +98,7 @@ public final class RequestForwarder implements RequestExecutor {
           @Override
           public void onResponse(Request forwarded, Response response) {
             charge.setBytes(0);
-            if (largeBytes > 0) {
-              largeRequestBytes.release(largeBytes);
-            }
+            budget.releaseBytes(heapBytes);
             if (response.hasSeatMap()) {
               caller.chargeSeatMap(response.getSerializedSize());
             }

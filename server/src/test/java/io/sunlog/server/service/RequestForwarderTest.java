@@ -18,7 +18,6 @@ import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestForwarderTest {
   private final ClientMemory memory = new ClientMemory(256 << 20, () -> 0);
-  private final Semaphore largeRequestBytes = new Semaphore((int) memory.getLimitBytes());
+  private final PendingRequestBudget budget =
+      new PendingRequestBudget((int) memory.getLimitBytes());
   private final List<ForwardingCallback> pendingCalls = new ArrayList<>();
 
   /** CRASH-705. Each request has 200 kB on the wire, and 7 MB of objects. */
@@ -52,7 +52,26 @@ class RequestForwarderTest {
 
     pendingCalls.forEach(call -> call.onResponse(request.build(), Responses.createOk().build()));
     assertThat(memory.getUsedBytes()).isZero();
-    assertThat(largeRequestBytes.availablePermits()).isEqualTo(memory.getLimitBytes());
+    assertThat(budget.tryAcquireBytes((int) memory.getLimitBytes())).isTrue();
+  }
+
+  /** CRASH-801. */
+  @Test
+  void smallWritesOfDisconnectedCallersFitTheMemoryLimit() {
+    Request.Builder builder = Request.newBuilder();
+    builder.getCreateOrderBuilder().setEventId("e".repeat(100)).setBuyer("b".repeat(400));
+    Request request = builder.build();
+    long maxCount = memory.getLimitBytes() / (2L * request.getSerializedSize());
+
+    for (long caller = 0; caller <= maxCount; caller++) {
+      forwardRequest(request).closeConnection();
+    }
+    int admittedCount = pendingCalls.size();
+    assertThat((long) admittedCount).isBetween(maxCount / 4, maxCount);
+
+    pendingCalls.getFirst().onResponse(request, Responses.createOk().build());
+    forwardRequest(request);
+    assertThat(pendingCalls).hasSize(admittedCount + 1);
   }
 
   private MemoryAccount forwardRequest(Request request) {
@@ -68,7 +87,7 @@ class RequestForwarderTest {
           }
         };
     new RequestForwarder(
-            (_, callback) -> pendingCalls.add(callback), () -> {}, sink, account, largeRequestBytes)
+            (_, callback) -> pendingCalls.add(callback), () -> {}, sink, account, budget)
         .executeRequest(ClientSecurity.NONE.authenticateCaller(null), request, 1);
     return account;
   }
