@@ -76,7 +76,7 @@ class SeatStreamFailoverTest extends ClientFixture {
     FakeReplica second = startReplica("second", 0);
     SunlogClient clientOfThree = connectClient();
     waitUntil(() -> clientOfThree.getReachableReplicas().size() == 3);
-    waitUntil(() -> clientOfThree.getReachableReplicas().getLast().status().getId().equals("far"));
+    waitUntil(() -> clientOfThree.getReachableReplicas().get(2).status().getId().equals("far"));
     near.seatResponses = List.of();
     second.seatResponses = List.of();
     long startNanos = System.nanoTime();
