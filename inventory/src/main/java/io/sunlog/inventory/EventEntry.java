@@ -26,6 +26,11 @@ record EventEntry(Summary summary, long length, long checksum) {
           event.getDerivedBytes(),
           event.getTimes());
     }
+
+    /** Returns what the resident event takes of the {@link HeapAccount}. */
+    long getHeapBytes() {
+      return modelledBytes - MemoryModel.computeReservedBytes(holdCount);
+    }
   }
 
   EventEntry(Summary summary, List<EventPart> parts) {

@@ -72,6 +72,11 @@ record EventPager(
   }
 
   @Override
+  public void recordUpcomingScope(long scope, long index) {
+    store.getUpcomingScopes().recordScope(scope, index);
+  }
+
+  @Override
   public List<String> findCommandLoads(byte[] command) {
     List<String> eventIds =
         store.isFullyResident() ? List.of() : selectLoads(listNeededUnits(command));

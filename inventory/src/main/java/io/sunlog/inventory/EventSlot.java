@@ -12,6 +12,7 @@ final class EventSlot {
   record Resident(Event event, EventImage.PartTable parts) {}
 
   final String eventId;
+  final long scope;
 
   @Nullable Resident resident;
 
@@ -28,5 +29,6 @@ final class EventSlot {
 
   EventSlot(String eventId) {
     this.eventId = eventId;
+    scope = ByteSlice.computeAsciiHash(eventId);
   }
 }

@@ -46,6 +46,9 @@ final class EventStore {
     }
   }
 
+  /** Bounds the work of one eviction if upcoming entries need nearly all resident events. */
+  static final int MAX_SKIPPED_UPCOMING_COUNT = 1024;
+
   private final EventTable residentEvents = new EventTable();
   private final SeatLayouts layouts = new SeatLayouts();
   private final ExpirySchedule schedule = new ExpirySchedule();
@@ -54,7 +57,8 @@ final class EventStore {
   private final OrderBackfill backfill = new OrderBackfill(this);
   private final OpenCaptures captures = new OpenCaptures();
   private final HeapAccount account = new HeapAccount(captures);
-  private final Probation probation = new Probation(account);
+  private final UpcomingScopes upcomingScopes = new UpcomingScopes();
+  private final Probation probation = new Probation(account, upcomingScopes);
   private final EvictedChanges evictedChanges = new EvictedChanges(this, account, captures);
 
   /** Only the owner changes it, under the lock. */
@@ -108,6 +112,10 @@ final class EventStore {
 
   HeapAccount getAccount() {
     return account;
+  }
+
+  UpcomingScopes getUpcomingScopes() {
+    return upcomingScopes;
   }
 
   OpenCaptures getCaptures() {
@@ -231,7 +239,7 @@ final class EventStore {
   /** Starts from a stored snapshot, whose events have been added to the totals. */
   synchronized void openCatalog(List<CatalogPage> pages, StoredBytes events, boolean outdated) {
     setCatalog(pages, events);
-    evictedBytes = totals.getEventBytes();
+    evictedBytes = totals.getHeapBytes();
     paging = true;
     snapshotNeeded = outdated;
   }
@@ -312,7 +320,7 @@ final class EventStore {
 
   /** Other threads than the owner get an estimate. */
   long getResidentBytes() {
-    return totals.getEventBytes() - evictedBytes + totals.getIndexBytes();
+    return totals.getHeapBytes() - evictedBytes + totals.getIndexBytes();
   }
 
   boolean isFullyResident() {
@@ -354,6 +362,11 @@ final class EventStore {
   long findModelledBytes(String eventId) {
     EventEntry.Summary summary = findSummary(eventId);
     return summary == null ? 0 : summary.modelledBytes();
+  }
+
+  private long findHeapBytes(String eventId) {
+    EventEntry.Summary summary = findSummary(eventId);
+    return summary == null ? 0 : summary.getHeapBytes();
   }
 
   /** Returns the modelled size of the events that one query may need together. */
@@ -523,9 +536,9 @@ final class EventStore {
       slot.image = image.withEvent(event, table);
     }
     makeResident(slot, new EventSlot.Resident(event, table));
-    long eventBytes = image.getEntry().summary().modelledBytes();
+    long eventBytes = image.getEntry().summary().getHeapBytes();
     evictedBytes -= eventBytes;
-    if (totals.getEventBytes() + totals.getIndexBytes() > account.getLimit()) {
+    if (totals.getHeapBytes() + totals.getIndexBytes() > account.getLimit()) {
       probation.recordLoad(slot, eventBytes);
     }
     return event;
@@ -551,14 +564,14 @@ final class EventStore {
   void reserveForCommand(List<String> eventIds) {
     account.reserveForCommand(
         Set.copyOf(eventIds),
-        eventIds.stream().filter(this::needsLoad).mapToLong(this::findModelledBytes).sum());
+        eventIds.stream().filter(this::needsLoad).mapToLong(this::findHeapBytes).sum());
     evictToLimit();
   }
 
   /** Pins {@code eventIds} until the result runs, and makes room. Only the owner may call it. */
   Optional<Runnable> reserveForQuery(List<String> eventIds) {
     Map<String, Long> bytesById = new HashMap<>();
-    eventIds.forEach(eventId -> bytesById.put(eventId, findModelledBytes(eventId)));
+    eventIds.forEach(eventId -> bytesById.put(eventId, findHeapBytes(eventId)));
     Optional<Runnable> release;
     synchronized (this) {
       release = account.reserveForQuery(bytesById, id -> residentEvents.findEvent(id) != null);
@@ -584,10 +597,14 @@ final class EventStore {
       return usedOnce;
     }
     int count = evictionOrder.size() > account.getKeptEventCount() ? evictionOrder.size() : 0;
+    int upcomingCount = 0;
     for (int step = 0; step < 2 * count; step++) {
       EventSlot slot = evictionOrder.getFirst();
-      if ((!Objects.requireNonNull(slot.resident).event().takeUsedMark() || step >= count)
-          && !account.isReserved(slot.eventId)) {
+      boolean inUse =
+          Objects.requireNonNull(slot.resident).event().takeUsedMark()
+              || (upcomingScopes.containsScope(slot.scope)
+                  && ++upcomingCount <= MAX_SKIPPED_UPCOMING_COUNT);
+      if ((!inUse || step >= count) && !account.isReserved(slot.eventId)) {
         return slot;
       }
       evictionOrder.addLast(slot);
@@ -596,7 +613,7 @@ final class EventStore {
   }
 
   private synchronized void evictEvent(EventSlot slot, EventEntry entry) {
-    evictedBytes += entry.summary().modelledBytes();
+    evictedBytes += entry.summary().getHeapBytes();
     removeResident(slot, Objects.requireNonNull(slot.resident).event());
     if (changedSlots.containsKey(slot.eventId)) {
       evictedChanges.countSlot(slot);

@@ -12,6 +12,7 @@ final class EventTotals {
   private long seatCount;
   private long modelledBytes;
   private long derivedBytes;
+  private long reservedBytes;
   private long indexBytes;
 
   /** {@code sign} is 1 to add the event, and -1 to remove it. */
@@ -34,6 +35,7 @@ final class EventTotals {
   void addChange(long addedBytes, long addedDerivedBytes, int addedHoldCount) {
     derivedBytes += addedDerivedBytes;
     modelledBytes += addedBytes;
+    reservedBytes += MemoryModel.computeReservedBytes(addedHoldCount);
     indexBytes += (long) MemoryModel.SCHEDULED_HOLD_BYTES * addedHoldCount;
   }
 
@@ -68,6 +70,11 @@ final class EventTotals {
   /** Returns the part of the modelled size that can be evicted. */
   long getEventBytes() {
     return modelledBytes;
+  }
+
+  /** Returns the sum of {@link EventEntry.Summary#getHeapBytes}. */
+  long getHeapBytes() {
+    return modelledBytes - reservedBytes;
   }
 
   /** Returns the modelled size on disk. */

@@ -99,6 +99,7 @@ public final class Inventory implements StateMachine {
       throw new IllegalStateException("index " + index + " is not above " + appliedIndex);
     }
     APPLIED_INDEX.setRelease(this, index);
+    events.getUpcomingScopes().recordAppliedIndex(index);
     events.getEvictedChanges().spillIfNeeded(() -> {});
     Result result;
     Event event = prefetcher.moveToCommand(command);

@@ -66,6 +66,14 @@ final class MemoryModel {
         + (event.times().group().isEmpty() ? 0 : GROUP_ITEM_BYTES + idLength);
   }
 
+  /**
+   * Returns the part of the modelled size of {@code holdCount} holds that takes no heap: the room
+   * for their payment references. {@link #SCHEDULED_HOLD_BYTES} counts their scheduled expiries.
+   */
+  static long computeReservedBytes(int holdCount) {
+    return (long) Limits.MAX_TEXT_BYTES * holdCount;
+  }
+
   /** Returns the size of the sections, the categories and the seat map. */
   static long computePlanBytes(SeatPlan plan) {
     return (long) SECTION_BYTES * plan.sections().size()

@@ -18,6 +18,7 @@ final class Probation {
   private static final int MAX_EVICTED_ID_COUNT = 4096;
 
   private final HeapAccount account;
+  private final UpcomingScopes upcomingScopes;
 
   /** The events' sizes at their loads. */
   private final SequencedMap<EventSlot, Long> bytesBySlot = new LinkedHashMap<>();
@@ -30,11 +31,12 @@ final class Probation {
   /** Threads read it without the lock. */
   private volatile long queuedBytes;
 
-  Probation(HeapAccount account) {
+  Probation(HeapAccount account, UpcomingScopes upcomingScopes) {
     this.account = account;
+    this.upcomingScopes = upcomingScopes;
   }
 
-  /** Notes the load of the event of {@code slot}, whose modelled size is {@code eventBytes}. */
+  /** Notes the load of the event of {@code slot}, whose heap is {@code eventBytes}. */
   void recordLoad(EventSlot slot, long eventBytes) {
     Long eviction = evictionsById.remove(slot.eventId);
     long limitBytes = account.getLimit();
@@ -60,7 +62,8 @@ final class Probation {
 
   /**
    * Shortens the queue to its limit, or until it finds an event to evict. An event that has yet to
-   * be used stays resident, because it was loaded ahead of its request.
+   * be used stays resident, because it was loaded ahead of its request. So does one that an
+   * upcoming entry needs.
    */
   @Nullable EventSlot takeVictim() {
     while (isOverLimit()) {
@@ -68,6 +71,7 @@ final class Probation {
       removeSlot(slot);
       if (slot.resident != null
           && slot.resident.event().hasServedOneRequest()
+          && !upcomingScopes.containsScope(slot.scope)
           && !account.isReserved(slot.eventId)) {
         evictionsById.put(slot.eventId, loadedBytes);
         if (evictionsById.size() > MAX_EVICTED_ID_COUNT) {

@@ -43,6 +43,12 @@ public interface Pager {
   /** Returns true, in nanoseconds, for most scopes whose commands and queries need no load. */
   boolean isScopeResident(long scope);
 
+  /**
+   * Hints that an entry up to {@code index} has a command of {@code scope}, so that other units are
+   * evicted first. Only one thread may call it.
+   */
+  default void recordUpcomingScope(long scope, long index) {}
+
   /** Returns the units to load before {@code command}, or none if it can run without blocking. */
   List<String> findCommandLoads(byte[] command);
 

@@ -195,6 +195,9 @@ public final class StateLoads {
           window.recordPrefetchedIndex(index - 1);
           return;
         }
+        for (int slot = 0; slot < batch.getScopeCount(); slot++) {
+          pager.recordUpcomingScope(batch.getScope(slot), entry.getLastIndex());
+        }
         prefetchCommands(batch);
       }
       index = entry.getLastIndex() + 1;

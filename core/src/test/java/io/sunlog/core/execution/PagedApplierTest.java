@@ -167,7 +167,7 @@ final class PagedApplierTest {
                   case "findQueryLoads" -> resident ? List.of() : List.of("unit");
                   case "reserveForQuery" -> Optional.<Runnable>of(() -> {});
                   case "getResidentBytes" -> 0L;
-                  case "setResidentLimit", "evictUnits" -> null;
+                  case "setResidentLimit", "evictUnits", "recordUpcomingScope" -> null;
                   case "toString" -> "pager";
                   case "hashCode" -> 0;
                   case "equals" -> true;

@@ -10,10 +10,14 @@ import io.sunlog.core.model.log.CommandBatchBuilder;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.statemachine.Pager;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SequencedSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +33,9 @@ class PrefetchWindowTest {
 
   /** In the order of their last use. */
   private final SequencedSet<String> residentUnits = new LinkedHashSet<>();
+
+  /** By scope, the index of its latest hint. The eviction of this test ignores them. */
+  private final Map<Long, Long> upcomingIndexes = new HashMap<>();
 
   private final Pager pager = createPager();
   private int capacity;
@@ -57,6 +64,24 @@ class PrefetchWindowTest {
 
     // A tenth of the commands are for cold units.
     assertThat(demandLoadCount).isLessThan(COMMAND_COUNT / 400);
+  }
+
+  @Test
+  void pagerLearnsTheLastIndexOfEachScopeInTheRangeAlsoIfItIsResident() {
+    capacity = Integer.MAX_VALUE;
+    loads.setPager(pager);
+    int[] units = appendCommands();
+    Arrays.stream(units).mapToObj(Integer::toString).forEach(residentUnits::add);
+
+    loads.prefetchEntries(0);
+
+    int entryCount = Math.ceilDiv((int) new PrefetchWindow().getLastIndex(), COMMANDS_PER_ENTRY);
+    Map<Long, Long> expectedIndexes = new HashMap<>();
+    for (int slot = 0; slot < entryCount * COMMANDS_PER_ENTRY; slot++) {
+      expectedIndexes.put(
+          (long) units[slot], (slot / COMMANDS_PER_ENTRY + 1L) * COMMANDS_PER_ENTRY);
+    }
+    assertThat(upcomingIndexes).isEqualTo(expectedIndexes);
   }
 
   /** Returns the unit of each command, which is also its scope. */
@@ -101,6 +126,8 @@ class PrefetchWindowTest {
                   case "isFullyResident", "isSnapshotOverdue" -> false;
                   case "isScopeResident" -> residentUnits.contains(arguments[0].toString());
                   case "findCommandLoads" -> List.of(new String((byte[]) arguments[0], UTF_8));
+                  case "recordUpcomingScope" ->
+                      upcomingIndexes.put((Long) arguments[0], (Long) arguments[1]);
                   case "getUnitBytes" -> 1L;
                   case "hashCode" -> 0;
                   case "equals" -> true;

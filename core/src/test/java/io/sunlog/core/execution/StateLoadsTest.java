@@ -188,7 +188,7 @@ final class StateLoadsTest {
                   case "isFullyResident", "isScopeResident", "isSnapshotOverdue" -> false;
                   case "findCommandLoads" -> List.of(new String((byte[]) arguments[0], UTF_8));
                   case "getUnitBytes" -> 100L << 20;
-                  case "evictUnits" -> null;
+                  case "evictUnits", "recordUpcomingScope" -> null;
                   case "hashCode" -> 0;
                   case "equals" -> true;
                   default -> throw new UnsupportedOperationException(method.getName());
