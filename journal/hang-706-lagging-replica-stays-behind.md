@@ -20,7 +20,7 @@ Pinning each prefetched event until its entry is applied would be exact. But the
 | Answers a second, 30 to 50 s after the kill, of 450,000 | 76,500; 35,559; 36,235 | 109,648; 135,138; 151,736 |
 | Unknown outcomes, in millions of 27.6 | 21.6; 19.5; 18.5 | 17.0; 15.9; 15.8 |
 
-`PeakLoadTest.test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second` is expected to fail. It repeats that command, but has not itself been run.
+[The second fix](#the-second-fix) ends that collapse.
 
 **Test.** `PrefetchWindowTest` counts the loads on demand among 200,000 commands, a tenth of them for 4,000 cold units:
 
@@ -94,233 +94,30 @@ Neither change suffices alone. On the same log, "holds" cut a replica's loads fr
 **The strict form fails twice.** With the wide range, the events of the range can exceed the limit. Each eviction then passes all events three times, and takes one that is prefetched again. One replica spent 79% of its time so, and applied 138 indexes a second; a replica in Tokyo reached 45% in a run with "holds".
 It also raised a sale's latency in `ColdWritesTest.writesThroughAllReplicasDelayNeitherASaleNorTheLeader` to 2.16 s, against a limit of 2, probably by evicting the sale's event before the large ones. The mild form passes that test.
 
-### What is left
-**The change below is not in the product, and HANG-706 stays open.** It was ready only after the last full test run had started. It more than doubles the goodput, but:
-- None of its three runs ended without unknown outcomes, and one stayed below 80%.
-- The collector is the next limit. An exact account leaves it less room: up to 474 MiB were in use after a major collection, and 510 in a traced run, against 418 to 496 before. No replica ran out of memory, but that margin needs a longer test.
-- Even with heaps of 1 GiB, recovery took about 27 s.
-- The mild form was not traced, nor run with the wide range, so it may share the first failure. The leader's kill and the main job were not run with it, nor a campaign of the simulator.
+## The second fix
+It is "holds and mild upcoming": `Summary.getHeapBytes` and `UpcomingScopes`. One eviction now passes at most 1,024 upcoming events, so a large heap cannot repeat the strict form's long searches.
+If all events are marked as used, the first is still evicted, upcoming or not. That costs one load in each round of the clock, and keeps a sale's event.
 
-With it, `ColdWritesTest`, `HeapAccountTest` and the simulator's tests of paging passed, as did new tests of both parts. In those, 60,000 holds that retain 6.0 MB count for 9.4 MB instead of 24.8.
-The stub pagers of `PrefetchWindowTest` and `StateLoadsTest` need a case for `recordUpcomingScope`. The diff applies to ede1deb0.
+Runs of `restart-on-small-heaps.yaml` on 32 cores, with 3eee700d as *before*. All were linearizable, and no replica ran out of memory.
 
-```diff
---- a/core/src/main/java/io/sunlog/core/execution/StateLoads.java
-+++ b/core/src/main/java/io/sunlog/core/execution/StateLoads.java
-@@ -197,2 +197,5 @@ public final class StateLoads {
-         }
-+        for (int slot = 0; slot < batch.getScopeCount(); slot++) {
-+          pager.recordUpcomingScope(batch.getScope(slot), entry.getLastIndex());
-+        }
-         prefetchCommands(batch);
---- a/inventory/src/main/java/io/sunlog/inventory/EventEntry.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/EventEntry.java
-@@ -28,2 +28,7 @@ record EventEntry(Summary summary, long length, long checksum) {
-     }
-+
-+    /** Returns what the resident event takes of the {@link HeapAccount}. */
-+    long getHeapBytes() {
-+      return modelledBytes - MemoryModel.computeReservedBytes(holdCount);
-+    }
-   }
---- a/inventory/src/main/java/io/sunlog/inventory/EventPager.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/EventPager.java
-@@ -72,2 +72,7 @@ record EventPager(
- 
-+  @Override
-+  public void recordUpcomingScope(long scope, long index) {
-+    store.getUpcomingScopes().recordScope(scope, index);
-+  }
-+
-   @Override
---- a/inventory/src/main/java/io/sunlog/inventory/EventSlot.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/EventSlot.java
-@@ -14,2 +14,3 @@ final class EventSlot {
-   final String eventId;
-+  final long scope;
- 
-@@ -30,2 +31,3 @@ final class EventSlot {
-     this.eventId = eventId;
-+    scope = ByteSlice.computeAsciiHash(eventId);
-   }
---- a/inventory/src/main/java/io/sunlog/inventory/EventStore.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/EventStore.java
-@@ -56,3 +56,4 @@ final class EventStore {
-   private final HeapAccount account = new HeapAccount(captures);
--  private final Probation probation = new Probation(account);
-+  private final UpcomingScopes upcomingScopes = new UpcomingScopes();
-+  private final Probation probation = new Probation(account, upcomingScopes);
-   private final EvictedChanges evictedChanges = new EvictedChanges(this, account, captures);
-@@ -112,2 +113,6 @@ final class EventStore {
- 
-+  UpcomingScopes getUpcomingScopes() {
-+    return upcomingScopes;
-+  }
-+
-   OpenCaptures getCaptures() {
-@@ -233,3 +238,3 @@ final class EventStore {
-     setCatalog(pages, events);
--    evictedBytes = totals.getEventBytes();
-+    evictedBytes = totals.getHeapBytes();
-     paging = true;
-@@ -314,3 +319,3 @@ final class EventStore {
-   long getResidentBytes() {
--    return totals.getEventBytes() - evictedBytes + totals.getIndexBytes();
-+    return totals.getHeapBytes() - evictedBytes + totals.getIndexBytes();
-   }
-@@ -358,2 +363,7 @@ final class EventStore {
- 
-+  private long findHeapBytes(String eventId) {
-+    EventEntry.Summary summary = findSummary(eventId);
-+    return summary == null ? 0 : summary.getHeapBytes();
-+  }
-+
-   /** Returns the modelled size of the events that one query may need together. */
-@@ -525,5 +535,5 @@ final class EventStore {
-     makeResident(slot, new EventSlot.Resident(event, table));
--    long eventBytes = image.getEntry().summary().modelledBytes();
-+    long eventBytes = image.getEntry().summary().getHeapBytes();
-     evictedBytes -= eventBytes;
--    if (totals.getEventBytes() + totals.getIndexBytes() > account.getLimit()) {
-+    if (totals.getHeapBytes() + totals.getIndexBytes() > account.getLimit()) {
-       probation.recordLoad(slot, eventBytes);
-@@ -553,3 +563,3 @@ final class EventStore {
-         Set.copyOf(eventIds),
--        eventIds.stream().filter(this::needsLoad).mapToLong(this::findModelledBytes).sum());
-+        eventIds.stream().filter(this::needsLoad).mapToLong(this::findHeapBytes).sum());
-     evictToLimit();
-@@ -560,3 +570,3 @@ final class EventStore {
-     Map<String, Long> bytesById = new HashMap<>();
--    eventIds.forEach(eventId -> bytesById.put(eventId, findModelledBytes(eventId)));
-+    eventIds.forEach(eventId -> bytesById.put(eventId, findHeapBytes(eventId)));
-     Optional<Runnable> release;
-@@ -588,4 +598,6 @@ final class EventStore {
-       EventSlot slot = evictionOrder.getFirst();
--      if ((!Objects.requireNonNull(slot.resident).event().takeUsedMark() || step >= count)
--          && !account.isReserved(slot.eventId)) {
-+      boolean inUse =
-+          Objects.requireNonNull(slot.resident).event().takeUsedMark()
-+              || upcomingScopes.containsScope(slot.scope);
-+      if ((!inUse || step >= count) && !account.isReserved(slot.eventId)) {
-         return slot;
-@@ -598,3 +610,3 @@ final class EventStore {
-   private synchronized void evictEvent(EventSlot slot, EventEntry entry) {
--    evictedBytes += entry.summary().modelledBytes();
-+    evictedBytes += entry.summary().getHeapBytes();
-     removeResident(slot, Objects.requireNonNull(slot.resident).event());
---- a/inventory/src/main/java/io/sunlog/inventory/EventTotals.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/EventTotals.java
-@@ -14,2 +14,3 @@ final class EventTotals {
-   private long derivedBytes;
-+  private long reservedBytes;
-   private long indexBytes;
-@@ -36,2 +37,3 @@ final class EventTotals {
-     modelledBytes += addedBytes;
-+    reservedBytes += MemoryModel.computeReservedBytes(addedHoldCount);
-     indexBytes += (long) MemoryModel.SCHEDULED_HOLD_BYTES * addedHoldCount;
-@@ -72,2 +74,7 @@ final class EventTotals {
- 
-+  /** Returns the sum of {@link EventEntry.Summary#getHeapBytes}. */
-+  long getHeapBytes() {
-+    return modelledBytes - reservedBytes;
-+  }
-+
-   /** Returns the modelled size on disk. */
---- a/inventory/src/main/java/io/sunlog/inventory/Inventory.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/Inventory.java
-@@ -101,2 +101,3 @@ public final class Inventory implements StateMachine {
-     APPLIED_INDEX.setRelease(this, index);
-+    events.getUpcomingScopes().recordAppliedIndex(index);
-     events.getEvictedChanges().spillIfNeeded(() -> {});
---- a/inventory/src/main/java/io/sunlog/inventory/MemoryModel.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/MemoryModel.java
-@@ -68,2 +68,10 @@ final class MemoryModel {
- 
-+  /**
-+   * Returns the part of the modelled size of {@code holdCount} holds that takes no heap: the room
-+   * for their payment references. {@link #SCHEDULED_HOLD_BYTES} counts their scheduled expiries.
-+   */
-+  static long computeReservedBytes(int holdCount) {
-+    return (long) Limits.MAX_TEXT_BYTES * holdCount;
-+  }
-+
-   /** Returns the size of the sections, the categories and the seat map. */
---- a/inventory/src/main/java/io/sunlog/inventory/Probation.java
-+++ b/inventory/src/main/java/io/sunlog/inventory/Probation.java
-@@ -20,2 +20,3 @@ final class Probation {
-   private final HeapAccount account;
-+  private final UpcomingScopes upcomingScopes;
- 
-@@ -32,7 +33,8 @@ final class Probation {
- 
--  Probation(HeapAccount account) {
-+  Probation(HeapAccount account, UpcomingScopes upcomingScopes) {
-     this.account = account;
-+    this.upcomingScopes = upcomingScopes;
-   }
- 
--  /** Notes the load of the event of {@code slot}, whose modelled size is {@code eventBytes}. */
-+  /** Notes the load of the event of {@code slot}, whose heap is {@code eventBytes}. */
-   void recordLoad(EventSlot slot, long eventBytes) {
-@@ -62,3 +64,4 @@ final class Probation {
-    * Shortens the queue to its limit, or until it finds an event to evict. An event that has yet to
--   * be used stays resident, because it was loaded ahead of its request.
-+   * be used stays resident, because it was loaded ahead of its request. So does one that an
-+   * upcoming entry needs.
-    */
-@@ -70,2 +73,3 @@ final class Probation {
-           && slot.resident.event().hasServedOneRequest()
-+          && !upcomingScopes.containsScope(slot.scope)
-           && !account.isReserved(slot.eventId)) {
---- /dev/null
-+++ b/inventory/src/main/java/io/sunlog/inventory/UpcomingScopes.java
-@@ -0,0 +1,37 @@
-+package io.sunlog.inventory;
-+
-+/**
-+ * The scopes of the entries that are about to be applied, whose events should not be evicted. It is
-+ * a hint: scopes can share a bucket, and a new leader can replace an entry. One thread records
-+ * scopes without a lock, while the owner of the {@link EventStore} tests them. See
-+ * journal/hang-706-lagging-replica-stays-behind.md.
-+ */
-+final class UpcomingScopes {
-+  private static final int BUCKET_BITS = 14;
-+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-+
-+  /** By bucket, the last index that has one of its scopes. Most states never evict. */
-+  private volatile long[] lastIndexes = {};
-+
-+  private long appliedIndex;
-+
-+  void recordScope(long scope, long index) {
-+    if (lastIndexes.length == 0) {
-+      lastIndexes = new long[1 << BUCKET_BITS];
-+    }
-+    lastIndexes[getBucket(scope)] = index;
-+  }
-+
-+  void recordAppliedIndex(long index) {
-+    appliedIndex = index;
-+  }
-+
-+  boolean containsScope(long scope) {
-+    long[] indexes = lastIndexes;
-+    return indexes.length > 0 && indexes[getBucket(scope)] > appliedIndex;
-+  }
-+
-+  private static int getBucket(long scope) {
-+    return (int) ((scope * HASH_MULTIPLIER) >>> (Long.SIZE - BUCKET_BITS));
-+  }
-+}
---- a/statemachine/src/main/java/io/sunlog/statemachine/Pager.java
-+++ b/statemachine/src/main/java/io/sunlog/statemachine/Pager.java
-@@ -45,2 +45,8 @@ public interface Pager {
- 
-+  /**
-+   * Hints that an entry up to {@code index} has a command of {@code scope}, so that other units are
-+   * evicted first. Only one thread may call it.
-+   */
-+  default void recordUpcomingScope(long scope, long index) {}
-+
-   /** Returns the units to load before {@code command}, or none if it can run without blocking. */
-```
+| Machine | Code | Answers a second, 30 to 50 s after the kill | Unknown, millions | Longest write gap, s | Allocation stalls, s | Most MiB after a major collection |
+|---|---|---|---|---|---|---|
+| Idle | Before | 110,345 | 15.6 | 5.4 | 0.5 | 424 |
+| Idle | **After** | **449,847** | 3.2 | 5.6 | 1.9 | 442 |
+| Other clusters on about 10 cores | Before | 80,333 | 18.3 | 8.2 | 4 | 388 |
+| The same, and at times a history's check on 5 more | After | 185,232; 145,662 | 20.4; 20.2 | 22; 27 | 43; 68 | 460; 490 |
+
+On the shared machine, 450,000 was too much already before the kill: *after* answered 195,000 and 249,000 there, and *before* 411,000. The other load differed between those runs, so they compare badly.
+
+`long-sale-on-small-heaps.yaml` continues the same load to 166 s, with a second restart of all and a kill of the leader. Its one run, on the idle machine, had 72.6 million operations, 34 s of allocation stalls, and at most 462 MiB after a major collection. No replica ran out of memory.
+
+| Seconds | 16 to 46: a restart | To 66 | To 96: a restart | To 116 | To 146: the leader's kill | To 166 |
+|---|---|---|---|---|---|---|
+| Answers a second, of 450,000 | 411,709 | 449,847 | 252,197 | 348,868 | 247,015 | 279,107 |
+
+**What is left.** The later phases do not recover. By then the sale has presumably sold more than the 2 million seats that such a heap keeps; that was not traced. No order of evictions helps once all events in use exceed the limit, as in [HANG-373](hang-373-cold-writes-delay-a-sale.md). Loading parts of an event would, and was not built.
+
+**Cost.** The collector has less room, as the stalls show. The hints take 128 KiB once a state is paged.
+
+**Tests.** `UpcomingScopesTest`, `PrefetchWindowTest.pagerLearnsTheLastIndexOfEachScopeInTheRangeAlsoIfItIsResident`, and `HoldHeapTest`, in which 60,000 holds that retain 6.1 MB count for 9.5 MB instead of 24.9. `HeapAccountTest` passed with six seeds.
+`PeakLoadTest.test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second` is no longer expected to fail, and `test_small_heaps_keep_up_with_a_sale_that_outgrows_them` is. They repeat the commands above, but were not themselves run.

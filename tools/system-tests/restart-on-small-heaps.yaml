@@ -1,4 +1,4 @@
-# All nine replicas are killed above the peak, and start 1 s later. On heaps of 512 MiB, the events in use do not fit.
+# All nine replicas are killed above the peak, and start 1 s later. On heaps of 512 MiB, the events in use barely fit.
 seed: 41
 clients: 30000
 hold_ttl_s: 30

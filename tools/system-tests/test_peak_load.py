@@ -47,11 +47,17 @@ class PeakLoadTest(SystemTest):
         write_p99_ms = report["phases"][0]["regions"]["tokyo"]["settled_writes"]["p99_ms"]
         self.assertEqual(report["unknown"], 0, f"unknown outcomes, at a settled write p99 of {write_p99_ms} ms")
 
-    @expect_failure("HANG-706")
-    def test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second(self):
-        options = {"SUNLOG_JAVA_OPTIONS": "-Xms10g -Xmx10g",
+    def assert_small_heaps_keep_up(self, workload_name, generator_heap):
+        options = {"SUNLOG_JAVA_OPTIONS": f"-Xms10g -Xmx{generator_heap}",
                    "SUNLOG_REPLICA_JAVA_OPTIONS": "-Xmx512m -XX:ActiveProcessorCount=4"}
         with unittest.mock.patch.dict(os.environ, options):
-            workload = SUNLOG.parent / "tools/system-tests/restart-on-small-heaps.yaml"
+            workload = SUNLOG.parent / "tools/system-tests" / workload_name
             last_phase = self.run_workload(workload, "--warm-up", 10)["phases"][-1]
         self.assertGreaterEqual(last_phase["achieved_rate"], 0.8 * last_phase["offered_rate"])
+
+    def test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second(self):
+        self.assert_small_heaps_keep_up("restart-on-small-heaps.yaml", "10g")
+
+    @expect_failure("HANG-706")
+    def test_small_heaps_keep_up_with_a_sale_that_outgrows_them(self):
+        self.assert_small_heaps_keep_up("long-sale-on-small-heaps.yaml", "20g")
