@@ -3,6 +3,7 @@ import https from 'node:https';
 import { ClockTokens, readClocks } from './clock-tokens.js';
 import type { ClusterStatus, ClusterTracker } from './cluster-tracker.js';
 import { appendQuery, type HttpRequest } from './http-request.js';
+import type { ResponseProgress } from './response-progress.js';
 import { createUnknown, SunlogError, type Envelope } from './results.js';
 import type { Credentials } from './types.js';
 
@@ -76,10 +77,10 @@ export class Endpoint {
   }
 
   /** A failure of the transport is the response `unknown`, with the reason `unreachable`. */
-  sendRequest(request: HttpRequest): Exchange<Envelope> {
+  sendRequest(request: HttpRequest, progress: ResponseProgress): Exchange<Envelope> {
     const mismatch = this.#findMismatch();
     if (mismatch) return { response: Promise.resolve(mismatch), cancel: () => {} };
-    const { response, cancel } = this.#sendUnchecked(request);
+    const { response, cancel } = this.#sendUnchecked(request, progress);
     return { response: response.then((envelope) => this.#findMismatch() ?? envelope), cancel };
   }
 
@@ -100,11 +101,11 @@ export class Endpoint {
     return probe.response.finally(() => clearTimeout(timer));
   }
 
-  #sendUnchecked(request: HttpRequest): Exchange<Envelope> {
+  #sendUnchecked(request: HttpRequest, progress?: ResponseProgress): Exchange<Envelope> {
     const sendTime = readClocks();
     const clockFields = request.takesClockToken ? this.#clockTokens.selectFields(sendTime) : {};
     const exchange = this.#openExchange({ ...request, path: appendQuery(request.path, clockFields) });
-    const response = exchange.response.then(readEnvelope).then(
+    const response = exchange.response.then((message) => readEnvelope(message, progress)).then(
       (envelope) => {
         this.#clockTokens.recordResponse(envelope, sendTime);
         if (request.path.startsWith(STATUS_PATH)) this.#cluster.recordStatus(this.#url.origin, envelope as ClusterStatus);
@@ -141,9 +142,13 @@ export class Endpoint {
 }
 
 /** Throws if the body is not a response of the API, such as a load balancer's error page. */
-export async function readEnvelope(message: http.IncomingMessage): Promise<Envelope> {
+export async function readEnvelope(message: http.IncomingMessage, progress?: ResponseProgress): Promise<Envelope> {
   let body = '';
-  for await (const chunk of message.setEncoding('utf8')) body += chunk;
+  progress?.recordHead(Number(message.headers['content-length'] ?? 0));
+  for await (const chunk of message.setEncoding('utf8')) {
+    body += chunk;
+    progress?.recordBytes(Buffer.byteLength(chunk));
+  }
   const envelope = body.startsWith('{') ? (JSON.parse(body) as Envelope) : undefined;
   if (!envelope || !OUTCOMES.has(envelope.outcome)) throw new Error(`HTTP ${message.statusCode} without an outcome`);
   return envelope;

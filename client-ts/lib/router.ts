@@ -1,6 +1,7 @@
 import { ClusterTracker } from './cluster-tracker.js';
 import { Endpoint, STATUS_REQUEST, WRONG_CLUSTER, type Exchange } from './endpoint.js';
 import type { HttpRequest } from './http-request.js';
+import { ResponseProgress } from './response-progress.js';
 import { createUnknown, describeFailure, type Envelope } from './results.js';
 import type { Credentials } from './types.js';
 
@@ -102,7 +103,7 @@ export class Router {
   #sendAttempts(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
     if (this.#isClosed) return Promise.resolve({ response: CLIENT_CLOSED, hasOtherAttempts: false });
     const endpoints = this.rankEndpoints();
-    const attempts = new Map<Endpoint, Exchange<Envelope> & { startMs: number }>();
+    const attempts = new Map<Endpoint, Exchange<Envelope> & { progress: ResponseProgress }>();
     let nextIndex = 0;
     let attemptCount = 0;
     let failureCount = 0;
@@ -138,17 +139,21 @@ export class Router {
       };
       const startAttempt = () => {
         const nowMs = performance.now();
-        for (const [endpoint, { startMs, cancel }] of attempts) {
-          if (nowMs - startMs > FAILOVER_DELAY_MS / 2) endpoint.markSuspected();
-          if (nowMs - startMs > ATTEMPT_TIMEOUT_MS) cancel();
+        let isReceiving = false;
+        for (const [endpoint, { progress, cancel }] of attempts) {
+          if (progress.isOnSchedule(FAILOVER_DELAY_MS, deadlineMs)) isReceiving = true;
+          else if (nowMs - progress.startMs > FAILOVER_DELAY_MS / 2) endpoint.markSuspected();
+          if (nowMs - progress.lastActivityMs > ATTEMPT_TIMEOUT_MS) cancel();
         }
         scheduleAttempt(FAILOVER_DELAY_MS);
-        if (attempts.size === endpoints.length) return;
+        // A copy's response would share this client's link with the one that is arriving.
+        if (isReceiving || attempts.size === endpoints.length) return;
         let endpoint: Endpoint;
         do endpoint = endpoints[nextIndex++ % endpoints.length]!;
         while (attempts.has(endpoint));
-        const exchange = endpoint.sendRequest(request);
-        attempts.set(endpoint, { ...exchange, startMs: nowMs });
+        const progress = new ResponseProgress();
+        const exchange = endpoint.sendRequest(request, progress);
+        attempts.set(endpoint, { ...exchange, progress });
         attemptCount++;
         void exchange.response.then((response) => handleResponse(endpoint, response));
       };

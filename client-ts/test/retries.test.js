@@ -4,6 +4,7 @@ import { once } from 'node:events';
 import http from 'node:http';
 import { json } from 'node:stream/consumers';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { SeatStates, SunlogClient } from '@sunlog/client';
 import { createRange, waitUntil } from './support.js';
 
@@ -53,6 +54,36 @@ test('a write leaves a silent endpoint unchanged, and requests return once it is
   isSilent = false;
   await waitUntil(async () => (await client.listEvents()).index === 2);
   assert.equal(first.requests[1].url, '/readyz');
+});
+
+/** Sends `sentCount` of the `chunkCount` chunks of an `OK` response, one every 100 ms. */
+async function sendSlowly(response, chunkCount, sentCount) {
+  const chunkBytes = 100;
+  const body = JSON.stringify(OK).padEnd(chunkCount * chunkBytes);
+  response.writeHead(200, { 'content-length': body.length });
+  for (let index = 0; index < sentCount && !response.destroyed; index++) {
+    response.write(body.slice(index * chunkBytes, (index + 1) * chunkBytes));
+    await sleep(100);
+  }
+}
+
+// HANG-803.
+test('a response that takes 10 s to arrive is neither requested again nor cancelled', async (context) => {
+  const first = await startServer(context, (_, response) => sendSlowly(response, 100, 100));
+  const second = await startServer(context, () => {});
+  const client = createClient(context, [first, second], { timeoutMs: 40_000 });
+
+  assert.deepEqual(await client.listEvents(), OK);
+  assert.deepEqual([first.requests.length, second.requests.length], [1, 0]);
+});
+
+test('a request leaves an endpoint whose response stalls, or is too slow for timeoutMs', async (context) => {
+  for (const [chunkCount, sentCount] of [[10, 9], [1_000, 1_000]]) {
+    const first = await startServer(context, (_, response) => sendSlowly(response, chunkCount, sentCount));
+    const second = await startServer(context, () => ({ ...OK, index: 2 }));
+
+    assert.equal((await createClient(context, [first, second], { timeoutMs: 7_000 }).listEvents()).index, 2);
+  }
 });
 
 test('a refusal after an attempt with an unknown outcome is unknown, and a resend keeps the identity', async (context) => {
