@@ -17,3 +17,13 @@ The same rule covers a restore into a running restored or recovered cluster, whi
 **Cost.** Restoring one backup on several replicas, which worked by chance, now stops them. Empty all but one.
 
 **Tests.** `RestoredClusterTest.secondRestoreStopsItsReplicasInsteadOfReplacingOne` and `restoreIntoARestoredClusterStopsInsteadOfBeingReplaced`.
+
+## Restores of earlier releases
+
+A [review](review-of-the-watermark-and-restore-fixes.md) read that the rule knew a peer's data only by an index from 2^51 on. Releases before 0.1.0 restored to the microseconds since 1970, which are less.
+Staged with two such directories, the one that was restored last won the bootstrap, whichever backup it had.
+
+**Fix.** The threshold is gone, instead of being lowered: any other log on a peer stops a restored directory that has not voted. No log of this cluster can have begun without that vote.
+A restore into a cluster that had formed empty was suspected too. It already stopped, though with the message of lost entries.
+
+**Test.** `RestoredClusterTest.twoRestoresOfAnEarlierReleaseFormNoCluster`, which saw an election before the fix.

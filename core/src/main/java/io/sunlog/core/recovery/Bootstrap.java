@@ -1,6 +1,5 @@
 package io.sunlog.core.recovery;
 
-import io.sunlog.core.model.log.IndexRanges;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.state.LocalState;
@@ -64,7 +63,7 @@ public final class Bootstrap {
         && metadata.getEpoch().isNone()
         && metadata.getUnanimousVoteTerm() == 0
         && !other.equals(own)
-        && other.index() >= IndexRanges.MIN_START_INDEX) {
+        && other.index() > 0) {
       throw new IllegalStateException(
           ("this data directory was restored to index %d, but %s has other data, at index %d;"
                   + " restore a backup on one replica only, and start the others on empty"

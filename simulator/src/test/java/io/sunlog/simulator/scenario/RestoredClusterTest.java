@@ -99,6 +99,21 @@ class RestoredClusterTest extends Scenario {
     assertThat(getReplica(SEOUL).getStopReason()).contains("restore a backup on one replica only");
   }
 
+  /** LOSS-311: releases before 0.1.0 started a restored log at the microseconds since 1970. */
+  @Test
+  void twoRestoresOfAnEarlierReleaseFormNoCluster() throws IOException {
+    long startIndex = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
+    restoreBackup(TOKYO_1, new LogPosition(0, startIndex));
+    restoreBackup(SEOUL, new LogPosition(0, startIndex + 1000));
+    applyToReplicas(SimulatedReplica::expectFailure, TOKYO_1, SEOUL);
+
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEvents(ELECTION_WON)).isEmpty();
+    assertThat(Stream.of(TOKYO_1, SEOUL).map(replica -> getReplica(replica).getStopReason()))
+        .anySatisfy(reason -> assertThat(reason).contains("restore a backup on one replica only"));
+  }
+
   @Test
   void formsAfterSlowTransferDuringWhichClientWrites() {
     network.dropMessages(isTo(getReplicasExcept(TOKYO_2)).and(carriesChunkOf(SnapshotFile.class)));
