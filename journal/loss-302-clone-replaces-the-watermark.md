@@ -24,3 +24,12 @@ Comparing whole marks at the promotion was rejected: a learner's log may be trun
 
 **Tests.** `OfflineWatermarkTest.runningCloneCannotWriteTheWatermark`, and `ExternalWatermarkTest.cloneOfAnEarlierStateDoesNotReplaceTheWatermark` and `cloneThatStartedBeforeTheLastWriteDoesNotReplaceTheWatermark`.
 The tester's script needs the clone to become ready, so `WatermarkTest.test_clone_from_before_a_recovery_shares_the_runtime_directory` replaces it. That starts the clone beside the running original and again beside the stopped one, and then makes the same rollback and assertion.
+
+## A start that found no watermark
+
+A [review](review-of-the-watermark-and-restore-fixes.md) read that the check for a write since the start needed the file to exist at the start.
+Staged after a reboot, a clone voted, acknowledged an entry and stopped while the original verified. The original then replaced the watermark, and the clone's rollback passed it.
+
+**Fix.** A start remembers that the file was absent or corrupt, and a valid one at its promotion is then a write since the start. Taking the lock at the start was rejected by reasoning: a learner on an old snapshot would lock out the intact directory.
+
+**Test.** `ExternalWatermarkTest.startThatFoundNoWatermarkDoesNotReplaceThatOfAClone`, which found no damage before the fix.

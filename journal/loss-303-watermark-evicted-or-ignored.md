@@ -12,6 +12,21 @@
 
 Evicting by age, or only when the file system is full, has the same fault as the count. Without a cleanup each replica of each log takes 8 KiB until the next reboot, so a container's 64 MiB hold 8,000. A full directory stops the next new replica, and loses nothing.
 
-30b2e9ac's files `latest-*` and `outdated-mark` are still not read. They made a directory count as a copy after it was replaced by another, or after a mark could not be written.
+30b2e9ac's files `latest-*` and `outdated-mark` were not read at first. They made a directory count as a copy after it was replaced by another, or after a mark could not be written.
 
 **Tests.** `RuntimeDirectoryTest.deletesNoWatermark`, which replaces the test of the cleanup; `ReleasedMarkTest`, on a directory and a mark that 30b2e9ac wrote; `WatermarkTest.test_rollback_just_before_the_upgrade` on real processes.
+
+## The other files of 30b2e9ac
+
+A [review](review-of-the-bug-round.md) listed them as a remainder. The case is a directory from before a replacement: it has reached its own mark, and only `latest-*` shows that another has voted since.
+
+**Fix.** The upgrade's start reports a copy wherever 30b2e9ac did: for `outdated-mark`, a truncated mark, or a `latest-*` of its path or listen address that names another mark.
+That start replaces `identity`, after which the evidence no longer applies. So it first deletes `file-ids`, whose absence is the same report until the metadata records it.
+
+| Option | Result |
+|---|---|
+| Report damage, as for a directory behind its mark | Less code. But one unwritable `/dev/shm` in every container, or two clusters that took turns on one port, would flag all replicas, and need `recover` |
+| Read every `latest-*`, to avoid passing the address | The files do not name their replica |
+| **Report a copy** | Chosen. It needs a reply from every peer, which the upgrade's restart of all provides |
+
+**Tests.** `ReleasedMarkTest.upgradeReportsACopyAtEveryStartIfTheMarkMayOmitWrites`, and `WatermarkTest.test_upgrade_on_the_directory_from_before_a_replacement` with the real release.

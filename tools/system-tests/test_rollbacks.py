@@ -162,3 +162,26 @@ class WatermarkTest(RollbackScenario):
         self.roll_back_volume()
         self.cluster.program = SUNLOG
         self.assert_sale_survives()
+
+    @mark_slow
+    @unittest.skipUnless("RELEASED_CHECKOUT" in os.environ, "RELEASED_CHECKOUT is not set")
+    def test_upgrade_on_the_directory_from_before_a_replacement(self):
+        """The former directory has reached its own mark. The release must be 30b2e9ac."""
+        program = Path(os.environ["RELEASED_CHECKOUT"]).resolve() / "sunlog"
+        prepare_program(program)
+        self.cluster = cluster = self.start_cluster(program=program)
+        session = Session(cluster)
+        session.create_event()
+        cluster.stop_replicas("a-2")
+        data_directory = cluster.get_data_directory("a-2")
+        former_directory = data_directory.rename(self.directory / "former")
+        cluster.start_replicas("a-2")
+        cluster.wait_until_ready()
+        cluster.stop_replicas("a-3")
+        self.order_id = session.order_seat(7, buyer=BUYER)
+        cluster.kill_replicas("a-1", "a-2")
+        shutil.rmtree(data_directory)
+        former_directory.rename(data_directory)
+        cluster.program = SUNLOG
+        self.assert_sale_survives()
+        self.assertTrue(cluster.find_log_lines("a-2", "last ran with another identity file"))

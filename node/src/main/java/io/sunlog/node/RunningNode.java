@@ -157,6 +157,7 @@ final class RunningNode implements SunlogNode {
         Storage.open(
             fileSystem,
             RuntimeDirectory.openDefault(),
+            configuration.listenAddress().toString(),
             configuration.getStorageIdentity(),
             StorageOptions.DEFAULT.withFeedRetention(
                 feedSizeLimit.computeConfiguredLimit(), configuration.feedRetention().age()),

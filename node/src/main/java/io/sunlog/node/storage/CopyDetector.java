@@ -62,6 +62,18 @@ final class CopyDetector {
     return evidence;
   }
 
+  /**
+   * Reports a copy for {@code otherEvidence}, which the next start may not find. That start misses
+   * {@code file-ids} instead.
+   */
+  void reportCopy(String otherEvidence) throws IOException {
+    if (evidence == null) {
+      evidence = otherEvidence;
+      fileSystem.deleteFile(NAME);
+      fileSystem.syncDirectory();
+    }
+  }
+
   /** Records the present files, unless the directory is a copy that is not yet acknowledged. */
   synchronized void recordFiles(LogWriter.Tail tail) throws IOException {
     if (evidence != null) {

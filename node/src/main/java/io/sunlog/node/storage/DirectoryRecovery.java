@@ -47,7 +47,10 @@ final class DirectoryRecovery {
   }
 
   Result recoverDirectory(
-      StorageOptions options, SnapshotReader reader, ExternalWatermark watermark)
+      StorageOptions options,
+      SnapshotReader reader,
+      ExternalWatermark watermark,
+      @Nullable String listenAddress)
       throws IOException {
     boolean identityValid = names.contains(FileKind.IDENTITY.getName()) && records.verifyIdentity();
     SnapshotDescriptor snapshot = findNewestSnapshot(reader);
@@ -76,10 +79,15 @@ final class DirectoryRecovery {
       records.writeLostEntries();
     }
     String damage = recordDamage();
-    deleteObsoleteFiles();
     if (damage != null) {
       SyncedTailFile.deleteFile(fileSystem);
+    } else if (log.getMetadata() != null) {
+      String copyEvidence = watermark.findLegacyCopyEvidence(fileSystem, listenAddress);
+      if (copyEvidence != null) {
+        copyDetector.reportCopy(copyEvidence);
+      }
     }
+    deleteObsoleteFiles();
     if (log.getMetadata() == null) {
       // A new log may belong to a cluster that uses the same terms again.
       CommitPositionFile.deleteFile(fileSystem);
@@ -248,6 +256,7 @@ final class DirectoryRecovery {
   private void deleteObsoleteFiles() throws IOException {
     for (String name : names) {
       if (name.equals(LEGACY_FORMATION_ID_FILE)
+          || name.equals(LegacyMark.OUTDATED_FILE_NAME)
           || Arrays.stream(FileKind.values()).anyMatch(kind -> kind.isTemporaryFile(name))) {
         fileSystem.deleteFile(name);
       }

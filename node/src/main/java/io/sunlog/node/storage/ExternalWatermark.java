@@ -65,10 +65,11 @@ final class ExternalWatermark implements Closeable {
   private String fileName = "";
   private long sequence;
 
-  /**
-   * The name of the file that {@link #verifyLog} has read at {@link #sequence}, until it is opened.
-   */
+  /** The name of the file that {@link #verifyLog} has looked for, until it is opened. */
   private String verifiedName = "";
+
+  /** That file's sequence number then, or -1 if it was absent or corrupt. */
+  private long verifiedSequence = -1;
 
   /** {@code directory} is null only if no replica acknowledges the writes, as in a restore. */
   ExternalWatermark(@Nullable FileSystem directory, StorageIdentity identity) {
@@ -95,6 +96,7 @@ final class ExternalWatermark implements Closeable {
     }
     String name = computeName(metadata);
     String path = directory.getPath(name);
+    verifiedName = name;
     Slot slot;
     try (FileSystem.File existing = directory.openFile(name)) {
       slot = readNewestSlot(existing);
@@ -109,8 +111,7 @@ final class ExternalWatermark implements Closeable {
       log.reportRollback(path, "nothing, because it is corrupt");
       return null;
     }
-    verifiedName = name;
-    sequence = slot.sequence();
+    verifiedSequence = slot.sequence();
     LogPosition position = slot.state().lastPosition();
     Metadata marked = Metadata.decodeMetadata(slot.state().metadata());
     Epoch.Relation relation = metadata.getEpoch().getRelationTo(marked.getEpoch());
@@ -130,6 +131,14 @@ final class ExternalWatermark implements Closeable {
             .formatted(
                 position.index(), position.term(), marked.getEpoch(), marked.getMark(position)));
     return slot.state();
+  }
+
+  /** See {@link LegacyMark#findCopyEvidence}. */
+  @Nullable String findLegacyCopyEvidence(FileSystem dataDirectory, @Nullable String listenAddress)
+      throws IOException {
+    return directory == null
+        ? null
+        : LegacyMark.findCopyEvidence(directory, dataDirectory, identity, listenAddress);
   }
 
   /** Call this after each fsync of {@code log}, before anything reports that as durable. */
@@ -188,7 +197,7 @@ final class ExternalWatermark implements Closeable {
     file = directory.openFile(name);
     Slot slot = readNewestSlot(file);
     if (slot != null) {
-      if (name.equals(verifiedName) && slot.sequence() != sequence) {
+      if (name.equals(verifiedName) && slot.sequence() != verifiedSequence) {
         throw new IOException("a copy of this replica has written it since this start");
       }
       checkReplaceable(Metadata.decodeMetadata(slot.state().metadata()), metadata);

@@ -7,7 +7,10 @@ import io.sunlog.node.storage.FileSystem.FileId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what 30b2e9ac kept instead of an {@link ExternalWatermark}. It is named after the {@link
@@ -26,6 +29,9 @@ final class LegacyMark {
   /** A data directory had such a file if the file system gave a new identity file the old id. */
   private static final String NUMBER_PREFIX = "mark-number-";
 
+  /** A data directory has this file after a failed write of its mark. */
+  static final String OUTDATED_FILE_NAME = "outdated-mark";
+
   private LegacyMark() {}
 
   /** Reports damage to {@code log} if its directory is behind its mark, or that is corrupt. */
@@ -35,8 +41,7 @@ final class LegacyMark {
       StorageIdentity identity,
       LogRecovery log)
       throws IOException {
-    if (!dataDirectory.listFiles().contains(FileKind.IDENTITY.getName())
-        || DirectoryRecords.readIdentityVersion(dataDirectory) > MAX_IDENTITY_VERSION) {
+    if (!isLegacyDirectory(dataDirectory)) {
       return;
     }
     String name = computeName(dataDirectory, identity);
@@ -60,6 +65,63 @@ final class LegacyMark {
       log.reportRollback(
           path, "it had reached index %d of term %d".formatted(position.index(), position.term()));
     }
+  }
+
+  /**
+   * Returns the evidence that the mark of {@code dataDirectory} may omit acknowledged writes, or
+   * null: a write of it has failed, or another directory has since voted under the same path or
+   * {@code listenAddress}.
+   */
+  static @Nullable String findCopyEvidence(
+      FileSystem runtimeDirectory,
+      FileSystem dataDirectory,
+      StorageIdentity identity,
+      @Nullable String listenAddress)
+      throws IOException {
+    if (!isLegacyDirectory(dataDirectory)) {
+      return null;
+    }
+    if (dataDirectory.listFiles().contains(OUTDATED_FILE_NAME)) {
+      return dataDirectory.getPath(OUTDATED_FILE_NAME)
+          + " says that a write to the runtime directory has failed";
+    }
+    String markName = computeName(dataDirectory, identity);
+    List<String> names = new ArrayList<>();
+    names.add(markName);
+    names.add(computeLatestName("latest-mark-", identity, dataDirectory.getPath("")));
+    if (listenAddress != null) {
+      names.add(computeLatestName("latest-address-mark-", identity, listenAddress));
+    }
+    for (String name : names) {
+      try (FileSystem.File file = runtimeDirectory.openFile(name)) {
+        // A failed write removed the path that follows the record.
+        if (file.getSize() <= RECORD_BYTES) {
+          return runtimeDirectory.getPath(name) + " is incomplete, so it cannot exclude a rollback";
+        }
+        if (!name.equals(markName)
+            && !UTF_8
+                .encode(markName)
+                .equals(Records.readRecord(Records.readRange(file, 0, RECORD_BYTES)))) {
+          return runtimeDirectory.getPath(name)
+              + " says that this replica last ran with another identity file";
+        }
+      } catch (NoSuchFileException _) {
+        // The machine has restarted, or the replica has not run on it.
+      }
+    }
+    return null;
+  }
+
+  private static boolean isLegacyDirectory(FileSystem dataDirectory) throws IOException {
+    return dataDirectory.listFiles().contains(FileKind.IDENTITY.getName())
+        && DirectoryRecords.readIdentityVersion(dataDirectory) <= MAX_IDENTITY_VERSION;
+  }
+
+  /** The record of this file is the name of the last mark that was used at {@code location}. */
+  private static String computeLatestName(
+      String prefix, StorageIdentity identity, String location) {
+    String key = String.join("\0", identity.clusterId(), identity.replicaId(), location);
+    return prefix + UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
   }
 
   private static String computeName(FileSystem dataDirectory, StorageIdentity identity)

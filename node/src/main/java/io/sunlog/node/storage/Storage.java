@@ -111,6 +111,18 @@ public final class Storage implements Closeable {
       StorageOptions options,
       SnapshotReader snapshotReader)
       throws IOException {
+    return open(fileSystem, runtimeDirectory, null, identity, options, snapshotReader);
+  }
+
+  /** An upgrade also reads the {@link LegacyMark} of {@code listenAddress}, unless that is null. */
+  public static Storage open(
+      FileSystem fileSystem,
+      @Nullable FileSystem runtimeDirectory,
+      @Nullable String listenAddress,
+      StorageIdentity identity,
+      StorageOptions options,
+      SnapshotReader snapshotReader)
+      throws IOException {
     Closeable lock = fileSystem.lockDirectory();
     try {
       DirectoryRecords records = new DirectoryRecords(fileSystem, identity);
@@ -118,7 +130,7 @@ public final class Storage implements Closeable {
       ExternalWatermark watermark = new ExternalWatermark(runtimeDirectory, identity);
       DirectoryRecovery.Result recovered =
           new DirectoryRecovery(fileSystem, records, snapshots)
-              .recoverDirectory(options, snapshotReader, watermark);
+              .recoverDirectory(options, snapshotReader, watermark, listenAddress);
       return new Storage(fileSystem, lock, records, snapshots, watermark, recovered, options);
     } catch (IOException e) {
       lock.close();

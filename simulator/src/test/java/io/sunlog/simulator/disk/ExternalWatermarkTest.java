@@ -3,6 +3,7 @@ package io.sunlog.simulator.disk;
 import static io.sunlog.simulator.disk.StorageFixture.createEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sunlog.core.model.disk.DiskEvent;
 import io.sunlog.core.model.disk.DiskRequest;
@@ -136,6 +137,26 @@ class ExternalWatermarkTest {
         .withMessageContaining("has written it since this start");
 
     assertThat(recoverState(beforeSale).damage()).contains(ROLLBACK + " 13");
+  }
+
+  /** LOSS-302: after a reboot, the clone votes, sells and stops while the original verifies. */
+  @Test
+  void startThatFoundNoWatermarkDoesNotReplaceThatOfAClone() throws IOException {
+    runtimeDirectory.wipe();
+    Storage original = openStorage(volume.copy(), runtimeDirectory);
+    MemoryFileSystem cloneVolume = volume.copy();
+    MemoryFileSystem beforeSale;
+    try (Storage clone = openStorage(cloneVolume, runtimeDirectory)) {
+      writeLog(clone, createVoter(1, 1), List.of());
+      beforeSale = cloneVolume.copy();
+      writeLog(clone, null, createEntries(13, 13));
+    }
+
+    Throwable refusal = catchThrowable(() -> writeLog(original, createVoter(1, 1), List.of()));
+
+    assertThat(recoverState(beforeSale).damage()).contains(ROLLBACK + " 13");
+    assertThat(recoverState(cloneVolume).damage()).isNull();
+    assertThat(refusal).hasMessageContaining("has written it since this start");
   }
 
   /** The original is stopped, and the clone under another path rejoins its own cluster. */
