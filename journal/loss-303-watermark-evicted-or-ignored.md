@@ -19,6 +19,7 @@ Evicting by age, or only when the file system is full, has the same fault as the
 ## The other files of 30b2e9ac
 
 A [review](review-of-the-bug-round.md) listed them as a remainder. The case is a directory from before a replacement: it has reached its own mark, and only `latest-*` shows that another has voted since.
+Staged on the storage alone, the upgrade accepted it. On three real processes the sale survived all the same, as the peer that had missed it knew of the rejoin. So a loss also needs peers that have not saved that, or a failed write of the mark.
 
 **Fix.** The upgrade's start reports a copy wherever 30b2e9ac did: for `outdated-mark`, a truncated mark, or a `latest-*` of its path or listen address that names another mark.
 That start replaces `identity`, after which the evidence no longer applies. So it first deletes `file-ids`, whose absence is the same report until the metadata records it.
@@ -29,4 +30,4 @@ That start replaces `identity`, after which the evidence no longer applies. So i
 | Read every `latest-*`, to avoid passing the address | The files do not name their replica |
 | **Report a copy** | Chosen. It needs a reply from every peer, which the upgrade's restart of all provides |
 
-**Tests.** `ReleasedMarkTest.upgradeReportsACopyAtEveryStartIfTheMarkMayOmitWrites`, and `WatermarkTest.test_upgrade_on_the_directory_from_before_a_replacement` with the real release.
+**Tests.** `ReleasedMarkTest.upgradeReportsACopyAtEveryStartIfTheMarkMayOmitWrites`, and `WatermarkTest.test_upgrade_on_the_directory_from_before_a_replacement`, in which the real release writes the files. Without the fix it fails only for the missing report.
