@@ -29,6 +29,7 @@ import io.sunlog.node.storage.FeedSizeLimit;
 import io.sunlog.node.storage.FeedUsage;
 import io.sunlog.node.storage.FileSystem;
 import io.sunlog.node.storage.LocalFileSystem;
+import io.sunlog.node.storage.ReplicaOrderFile;
 import io.sunlog.node.storage.RuntimeDirectory;
 import io.sunlog.node.storage.SnapshotPin;
 import io.sunlog.node.storage.SpillFiles;
@@ -153,6 +154,7 @@ final class RunningNode implements SunlogNode {
             "data directory " + fileSystem.getPath(""),
             StateMachineFile.readName(fileSystem),
             factory);
+    ReplicaOrderFile.verifyOrder(fileSystem, configuration.membership());
     Storage storage =
         Storage.open(
             fileSystem,
@@ -171,6 +173,7 @@ final class RunningNode implements SunlogNode {
     RunningNode node;
     try {
       StateMachineFile.recordName(fileSystem, stateMachineName);
+      ReplicaOrderFile.recordOrder(fileSystem, configuration.membership());
       storage.createWitnessedCommitFile();
       node = new RunningNode(configuration, storage, loader, stateMachineName, logger);
     } catch (IOException | RuntimeException e) {

@@ -31,6 +31,8 @@ enum FileKind {
   EPOCH("epoch", 0x534c4550, 2, 4),
   /** The name. */
   STATE_MACHINE("state-machine", 0x534c534d, 0, 3),
+  /** The ids of all replicas, separated by zero bytes. */
+  REPLICA_ORDER("replica-order", 0x534c524f, 0, 5),
   /** The number of entries. One record for each entry follows the header. */
   DISCARDED("discarded-", 0x534c4445, 1, 3),
   /** The number, the preallocated size and the identity's CRC32C. See {@link LogFormat}. */
