@@ -312,6 +312,7 @@ Bugs:
 - [OTHER-385: the buyers' order index never shrank](other-385-order-index.md)
 - [One sum for the volume](volume-budget.md)
 - [HANG-706: on a small heap, a replica that fell behind stayed behind](hang-706-lagging-replica-stays-behind.md)
+- [HANG-811: a reordered list of replicas was accepted](hang-811-reordered-replicas.md)
 
 ## Rollbacks, lost disks and identity
 
@@ -582,6 +583,7 @@ Bugs:
 - [WRONG-800: a resumed Java seat stream over HTTP reported index 0](wrong-800-resumed-stream-has-index-0.md)
 - [HANG-803: on a slow link, the TypeScript client never got a large page](hang-803-typescript-copies-share-a-slow-link.md)
 - [CRASH-705: 28 invalid requests of 300 kB ended a gateway](crash-705-gateway-keeps-parsed-requests.md)
+- [CRASH-801: small writes of disconnected callers ended a gateway](crash-801-small-writes-of-disconnected-callers.md)
 
 ## Deployment, upgrades, security and monitoring
 
