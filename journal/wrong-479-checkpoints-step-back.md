@@ -52,12 +52,27 @@ An independent tester (a model) then put the time into an outage of all replicas
 
 Archive format 2 was unreleased, so it changed in place.
 
+## Segments of 0.1.0
+
+They list no steps, so a time in an idle period before a step restored the sales up to its second occurrence. Their entries have what the writer uses, so `ClockStepScan` now applies its rule when the archive starts with such a segment.
+
+| Option | Result |
+|---|---|
+| Read every entry up to the result | Reads the whole retention for each restore. Rejected by reasoning |
+| Bisect on the difference of wall time and log time | An outage or a step forward hides a step back. Rejected by reasoning |
+| The new writer scans once, and lists the steps | An archive that no new writer has opened stays wrong. Rejected by reasoning |
+| **Go backward in doubling strides** | Chosen. A stride is skipped if its highest wall time plus its log time is before the time, as no step in it can then contain that |
+
+**Cost.** A whole search in 1,000 segments reads fewer than 200 objects. After an entry from a clock that was far ahead, it reads every later segment. A step beside an unreadable segment goes unnoticed, as before.
+
+`timeBeforeAStepInSegmentsOfFormat1IsRefused` returned an index before. It removes the fields of format 2 from a new archive; no archive of 0.1.0 with a step was written.
+
 ## What remains, and why no fix is possible
 
 If all clocks step back and stay wrong for as long as the step, a time that only the new clock showed goes by that clock, and can restore later sales. The review agrees. No clock of the archive shows a time at which the replicas and the writer were all down, so that is such a time too.
 A run in which all clocks were fast from the start, and are then corrected, writes the same archive, and there the new clock is right. Log time and the writer's monotonic clock show the step, but not which side of it is true. Refusing every later time would end `--to-time` at the first correction.
 
-In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. They have no list of steps. The other rules apply to them, but have no test with them.
+In segments of 0.1.0, a step of the replicas' clocks is enough for that, as their checkpoints followed the lower clock. Nothing in them shows which clock was right, or which times passed in an outage.
 If both clocks of the checkpoints were fast and only one is corrected, the checkpoints stay fast until the other is, and times in that period are refused.
 
 ## Tests

@@ -97,7 +97,7 @@ final class TimeSearch {
 
   /** Throws if a credible clock may have shown {@link #time} before the one of {@code index}. */
   private void verifyOnlyOccurrence(long index) throws IOException {
-    for (ClockStep step : header.clockSteps()) {
+    for (ClockStep step : listSteps(index)) {
       if (!isStepUndone && step.containsTime(timeMillis) && step.index() < index) {
         LogEntry previous = findEntry(step.index());
         if (previous == null
@@ -109,6 +109,17 @@ final class TimeSearch {
         }
       }
     }
+  }
+
+  /** Format 1 has neither steps nor an uptime, and its segments precede all others. */
+  private List<ClockStep> listSteps(long index) throws IOException {
+    List<ClockStep> steps = new ArrayList<>(header.clockSteps());
+    SegmentHeader first = archive.findHeader(header.getFirstSegment());
+    if (first == null || first.uptimeMillis() == 0) {
+      var scan = new ClockStepScan(archive, header.getFirstSegment(), this::findEntry, timeMillis);
+      steps.addAll(scan.listSteps(findSegment(index)));
+    }
+    return steps;
   }
 
   /** Sets {@link #next}, and returns false if the archive starts after {@link #time}. */

@@ -3,6 +3,8 @@ package io.sunlog.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sunlog.core.model.log.AppliedEntry;
+import io.sunlog.node.BackupFormat;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -156,6 +158,48 @@ final class TimeSearchTest {
         .hasMessageContaining("may have shown it twice");
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 100, 30", "120, 300, 70", "120, 900, 170"})
+  void timeBeforeAStepInSegmentsOfFormat1IsRefused(int idleSeconds, int stepSeconds, int laterCount)
+      throws Exception {
+    Map<Instant, Long> earlier = appendCommands(4, true);
+    appendCommands(1, true);
+    Instant time = Instant.ofEpochMilli(cluster.nowMillis + idleSeconds * 500L);
+    for (int second = 0; second < idleSeconds; second += 20) {
+      cluster.advanceTime(Duration.ofSeconds(20));
+      run.followFeed();
+    }
+    setErrors(-1000L * stepSeconds, true);
+    appendCommands(laterCount, true);
+    long index = appendCommands(1, true).values().iterator().next();
+    Instant laterTime = Instant.ofEpochMilli(cluster.nowMillis + cluster.leaderErrorMillis + 500);
+    appendCommands(1, true);
+    removeFieldsOfFormat2();
+
+    assertThatThrownBy(() -> run.openReader().findIndex(time))
+        .hasMessageContaining("may have shown it twice");
+    verifyIndexesOrRefusals(earlier);
+    assertThat(run.openReader().findIndex(laterTime)).isEqualTo(index);
+  }
+
+  @Test
+  void searchInFormat1ReadsFewSegmentsAndPassesUnreadableOnes() throws Exception {
+    appendCommands(1000, true);
+    Map<Instant, Long> indexes = appendCommands(1, true);
+    appendCommands(1, true);
+    removeFieldsOfFormat2();
+    AtomicInteger readCount = new AtomicInteger();
+    run.store.readListener = _ -> readCount.incrementAndGet();
+    verifyIndexes(indexes);
+    assertThat(readCount.get()).isLessThan(200);
+
+    long lastNumber = run.openReader().getHeader().number();
+    for (long number = lastNumber - 40; number < lastNumber - 30; number++) {
+      run.store.corruptObject(Archive.getSegmentKey(number));
+    }
+    verifyIndexes(indexes);
+  }
+
   @Test
   void everyStepBeyondTheMaximumCountStillRefusesItsTime() throws Exception {
     List<Instant> times = new ArrayList<>();
@@ -307,6 +351,36 @@ final class TimeSearchTest {
     for (ArchiveReader.Range range : reader.listRanges()) {
       assertThat(reader.findIndex(range.firstTime())).isEqualTo(range.firstIndex());
       assertThat(reader.findIndex(range.lastTime())).isEqualTo(range.lastIndex());
+    }
+  }
+
+  /** Afterwards each header reads as that of 0.1.0 does. */
+  private void removeFieldsOfFormat2() throws IOException {
+    for (long number : run.archive.listSegments(0, Archive.MAX_SEGMENT)) {
+      Archive.Segment segment = run.archive.readSegment(number);
+      SegmentHeader full = segment.header();
+      var header =
+          new SegmentHeader(
+              full.origin(),
+              number,
+              full.writerId(),
+              full.lastEntryDigest(),
+              full.previousEntryMillis(),
+              full.completeMillis(),
+              /* uptimeMillis= */ 0,
+              /* clockSteps= */ List.of(),
+              full.timelines());
+      byte[] object =
+          ObjectCodec.encodeObject(
+              output -> {
+                header.writeTo(output);
+                for (AppliedEntry record : segment.records()) {
+                  BackupFormat.writeRecord(output, record);
+                }
+                output.writeByte(BackupFormat.END_OF_FEED);
+              });
+      run.store.replaceObject(Archive.getSegmentKey(number), object);
+      run.archive.writeHead(header, null);
     }
   }
 
