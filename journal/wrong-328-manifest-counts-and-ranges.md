@@ -29,3 +29,14 @@ Of 178 rewritings of three manifests, as spreadsheets and people save them, none
 Months are known in western European languages, and in numeric forms such as `1月10日`.
 
 **Tests.** In `SeatManifestTest`: `loadsCountsThatCouldBeSeatNumbersOnlyWithTheMatchingTotal` and `loadsALabelThatCouldBeARangeOnlyWithTheMatchingTotal`, each beside a test of files that must still load.
+
+## The remainder, checked again
+
+Two of its parts were not impossible, since a second reading needs only a refusal:
+
+- **A serial number.** A seat from 36,526 to 73,050 is ambiguous unless its row has another within 2. Refusing all such numbers would refuse a venue that numbers its seats with five digits.
+- **Other languages.** One or two digits, punctuation and a word of three letters or more are ambiguous, so `10-VIP` now needs `--total-seats`. The reverse order still needs a known month, as `Box-10` is a common label.
+
+`loadsALabelThatCouldBeARangeOnlyWithTheMatchingTotal` has four more labels, which failed before.
+
+The wrong sum and the single seat numbers have exactly the text of valid files: a standing area, and the lengths of rows. Only a mandatory `--total-seats` ends them, by refusing nearly every file with counts, which [was declined](manifest-ambiguity.md). `refusesAWrongSumWithoutATotal` and `refusesOneSeatNumberForEachRowWithoutATotal` are expected to fail.

@@ -30,3 +30,12 @@ The same command then writes the same bytes, and that backup is valid, and must 
 
 The safe behaviour: the embedded program refuses the file, since its `restoreSnapshot` cannot read that state; the source directory is unchanged; and no later release writes such a file.
 `EmbeddedDirectoryTest.oldBackupHasTheStateOfAnInventoryOfRecords` shows the equal states, and `oldBackupWithoutTheStateIsRefused` the refusal. This half is impossible, not fixed.
+
+## The remainders, checked again
+
+| Remainder | Verdict |
+|---|---|
+| Two factories in one top-level class | Fixed for named nested classes, whose names are now stored. `unnamedProgramRefusesTheDataOfAnotherInTheSameTopLevelClass` failed before. Renaming such a class now needs a name, too |
+| Two anonymous factories in one class, or two instances of one factory class | Open. They have no identity that survives an edit, short of `getStateMachineName` |
+| Data that 0.1.0 wrote last | Impossible. It says only `unnamed`, and its owner must open it. `unnamedProgramRefusesTheDataThatAnotherLeftWithoutAClass` is expected to fail |
+| The backup of 30b2e9ac without a feed | Impossible while every valid backup must restore. Its valid twin has no events, so refusing both would lose no sale, but would break that promise. `oldBackupWithoutTheStateAndTheFeedIsRefused` has the file that 30b2e9ac wrote, and is expected to fail |

@@ -24,7 +24,7 @@ public final class StateMachineGuard {
   /** The state machines with this prefix have never had the default name. */
   private static final String RESERVED_PREFIX = "sunlog-";
 
-  /** The default name is stored with the factory's top-level class. No valid name has a colon. */
+  /** The default name is stored with the factory's class. No valid name has a colon. */
   private static final String CLASS_PREFIX = StateMachineFactory.DEFAULT_NAME + ":";
 
   /** Thrown for the data of another state machine. */
@@ -118,9 +118,9 @@ public final class StateMachineGuard {
           "getStateMachineName returned \"%s\"; expected 1 to 64 letters, digits, '.', '_' or '-'"
               .formatted(name));
     }
-    // Nested, anonymous and generated classes have the name of their top-level class before a '$'.
+    // An unrelated edit renumbers anonymous and generated classes, so their enclosing class counts.
     return name.equals(StateMachineFactory.DEFAULT_NAME)
-        ? CLASS_PREFIX + factory.getClass().getName().replaceFirst("\\$.*", "")
+        ? CLASS_PREFIX + factory.getClass().getName().replaceFirst("\\$[\\d$].*", "")
         : name;
   }
 

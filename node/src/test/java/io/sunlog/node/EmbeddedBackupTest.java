@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 final class EmbeddedBackupTest {
@@ -55,6 +56,19 @@ final class EmbeddedBackupTest {
     @Override
     public boolean recognizesCommand(byte[] command) {
       return recognizesCommands;
+    }
+  }
+
+  /** It shares its top-level class with {@link NamedFactory}. */
+  private static final class UnnamedFactory implements StateMachineFactory {
+    @Override
+    public StateMachine createEmpty() {
+      return CounterMachine.FACTORY.createEmpty();
+    }
+
+    @Override
+    public StateMachine restoreSnapshot(DataInputStream input) throws IOException {
+      return CounterMachine.FACTORY.restoreSnapshot(input);
     }
   }
 
@@ -172,6 +186,27 @@ final class EmbeddedBackupTest {
           .hasMessageContaining(remedy);
       Backups.writeOfflineBackup(configuration, CounterMachine.FACTORY, getFile());
       assertThatThrownBy(() -> restoreAndReadCounter(other)).hasMessageContaining(remedy);
+    }
+  }
+
+  @Test
+  void unnamedProgramRefusesTheDataOfAnotherInTheSameTopLevelClass() throws IOException {
+    try (InProcessCluster source = createStoppedSource(new UnnamedFactory())) {
+      assertThatThrownBy(
+              () -> source.startNode(0, new NamedFactory(StateMachineFactory.DEFAULT_NAME)))
+          .hasMessageContaining("override getStateMachineName");
+    }
+  }
+
+  /** The next test has the same directory, and must accept it. */
+  @Test
+  @ExpectedToFail(value = "WRONG-333", withExceptions = AssertionError.class)
+  void unnamedProgramRefusesTheDataThatAnotherLeftWithoutAClass() throws IOException {
+    try (InProcessCluster source = createStoppedSource(CounterMachine.FACTORY)) {
+      var files = LocalFileSystem.open(source.createConfiguration("test", 0).dataDirectory());
+      StateMachineFile.recordName(files, StateMachineFactory.DEFAULT_NAME);
+
+      assertThatThrownBy(() -> source.startNode(0, new UnnamedFactory()));
     }
   }
 

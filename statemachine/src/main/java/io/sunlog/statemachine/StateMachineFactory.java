@@ -6,8 +6,8 @@ import java.io.IOException;
 /** Creates state machines. Any thread may call it. */
 public interface StateMachineFactory {
   /**
-   * The name of a factory that has none. Its data is accepted by the factories of the same
-   * top-level class, and by any factory with a name.
+   * The name of a factory that has none. Its data is accepted by the factories of the same class,
+   * or enclosing class if they are anonymous, and by any factory with a name.
    */
   String DEFAULT_NAME = "unnamed";
 

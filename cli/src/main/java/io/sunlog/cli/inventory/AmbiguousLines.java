@@ -72,6 +72,9 @@ final class AmbiguousLines {
 
   private final Set<String> sectionsWithSeatLabels = new HashSet<>();
 
+  /** The row and the number of each seat that could be a spreadsheet's date. */
+  private final Set<List<Object>> possibleDates = new HashSet<>();
+
   /** The indexes of the lines that give only a count, by their row. */
   private final Map<List<Object>, List<Integer>> countLinesByRow = new HashMap<>();
 
@@ -91,6 +94,9 @@ final class AmbiguousLines {
       }
       if (!line.hasValue(Column.SEAT) || SEAT_LABEL.matcher(line.getText(Column.SEAT)).matches()) {
         sectionsWithSeatLabels.add(line.getText(Column.SECTION));
+      }
+      if (SeatRanges.isPossibleDate(line.findInteger(Column.SEAT))) {
+        possibleDates.add(createSeatKey(line, 0));
       }
       if (line.hasOnlyCountOfRow()) {
         countLinesByRow.computeIfAbsent(createRowKey(line), _ -> new ArrayList<>()).add(index);
@@ -168,7 +174,7 @@ final class AmbiguousLines {
     if (line.ambiguity().isPresent()) {
       return line.ambiguity();
     }
-    if (SeatRanges.isPossibleRange(line.getText(Column.SEAT))) {
+    if (SeatRanges.isPossibleRange(line.getText(Column.SEAT)) || isIsolatedDate(line)) {
       return Optional.of(
           line.describeCell(Column.SEAT)
               + " could be a range of seats, or one that a spreadsheet has saved as a date; a range"
@@ -209,6 +215,17 @@ final class AmbiguousLines {
       }
     }
     return neighbourCount + 1 >= MIN_NUMBERING_LENGTH;
+  }
+
+  /** The ranges of one row do not overlap, so their dates are not those of neighbouring days. */
+  private boolean isIsolatedDate(ManifestLine line) {
+    return possibleDates.contains(createSeatKey(line, 0))
+        && IntStream.of(-2, -1, 1, 2)
+            .noneMatch(step -> possibleDates.contains(createSeatKey(line, step)));
+  }
+
+  private static List<Object> createSeatKey(ManifestLine line, int step) {
+    return List.of(createRowKey(line), line.findInteger(Column.SEAT) + step);
   }
 
   private boolean isPossibleSum(int index) {

@@ -29,11 +29,24 @@ final class SeatRanges {
       Pattern.compile(
           "(?iu)\\d{1,2}[-./ ]*" + MONTH + "(?:[-/ ]\\d{2,4})?|" + MONTH + "[-/ ]\\d{1,4}");
 
+  /** A day and the month of any language, as 10-sty. */
+  private static final Pattern DAY_AND_WORD =
+      Pattern.compile("\\d{1,2}[-./] ?[\\p{L}\\p{M}]{3,}\\.?(?:[-./ ]\\d{2,4})?");
+
+  // A spreadsheet's numbers of the days from 2000 through 2099.
+  private static final int MIN_DATE_NUMBER = 36_526;
+  private static final int MAX_DATE_NUMBER = 73_050;
+
   private SeatRanges() {}
+
+  static boolean isPossibleDate(int number) {
+    return MIN_DATE_NUMBER <= number && number <= MAX_DATE_NUMBER;
+  }
 
   static boolean isPossibleRange(String label) {
     String text = Normalizer.normalize(label, Normalizer.Form.NFKC);
     return (RANGE.matcher(text).matches() && !DECIMAL.matcher(text).matches())
-        || DATE.matcher(text).matches();
+        || DATE.matcher(text).matches()
+        || DAY_AND_WORD.matcher(text).matches();
   }
 }

@@ -28,12 +28,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The archive has what the counters example left under 30b2e9ac after three increments of "a": its
@@ -42,7 +44,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class EmbeddedDirectoryTest {
   private static final String OWNER =
-      "belongs to the state machine \"unnamed:io.sunlog.cli.deployment.EmbeddedDirectoryTest\"";
+      "belongs to the state machine"
+          + " \"unnamed:io.sunlog.cli.deployment.EmbeddedDirectoryTest$CommandCounter\"";
+
+  /** What {@code backup --data-directory --no-feed} of 30b2e9ac wrote for that directory. */
+  private static final String BACKUP_WITHOUT_FEED =
+      "534c424b000000020008636f756e74657273000001a301a83ffb00000000000000060000"
+          + "00000000050100000001000000020000000000000006000000000001000b7265706c6963"
+          + "61735b305d0007756e6b6e6f776eff000000000000003f0000000000000007230e921e31"
+          + "2285caa65e20f55a664aa8f9dc2d3647b747855fe9ce568a144908";
 
   /** Counts its commands, and uses only methods that 30b2e9ac had. */
   private static final class CommandCounter implements StateMachine, StateMachineFactory {
@@ -127,6 +137,19 @@ class EmbeddedDirectoryTest {
     assertCommandsRefuse(stateless, "belongs to another state machine");
     assertThatThrownBy(() -> Backups.restoreBackup(stateless, configuration, new CommandCounter()))
         .hasMessageContaining("has a state that cannot be restored");
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-333", withExceptions = AssertionError.class)
+  void oldBackupWithoutTheStateAndTheFeedIsRefused() throws Exception {
+    Files.write(file, HexFormat.of().parseHex(BACKUP_WITHOUT_FEED));
+
+    try (TestDeployment server = new TestDeployment(directory.resolve("server"), 1)) {
+      server.writeFiles("");
+      String configuration = "--config=" + server.getReplicaFile(0, "sunlog.yaml");
+
+      assertThat(executeCommand("restore", file.toString(), configuration).exitCode()).isOne();
+    }
   }
 
   /** WRONG-333: without its feed, that file equals a ticket server's backup without events. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In the tables, a slash ends a line. */
 class SeatManifestTest {
@@ -302,6 +303,10 @@ class SeatManifestTest {
         "1/10/2027",
         "01.10.2027",
         "1月10日",
+        "46032",
+        "10-sty",
+        "10.янв",
+        "10-Oca-27",
         "A1-A10",
         "A1 - 10",
         "A-1 to A-9",
@@ -328,6 +333,29 @@ class SeatManifestTest {
     SeatMap map = parseManifest("section,row,seat\nS,A," + label + "\nS,A,11\nS,A,12", UTF_8);
 
     assertThat(map.getSections(0).getRows(0).getLabels(0)).isEqualTo(label);
+  }
+
+  @Test
+  void acceptsConsecutiveSeatNumbersThatCouldEachBeADate() throws IOException {
+    SeatMap map = parseManifest("section,row,seat\nS,A,46031\nS,A,46032\nS,A,46033", UTF_8);
+
+    assertThat(map.getSections(0).getRows(0).getSeats()).isEqualTo(3);
+  }
+
+  /** A standing area has the same text. */
+  @Test
+  @ExpectedToFail(value = "WRONG-328", withExceptions = AssertionError.class)
+  void refusesAWrongSumWithoutATotal() {
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest("section,row,seats\nS,A,10\nS,B,11\nRazem,,25", UTF_8));
+  }
+
+  /** The lengths of two rows have the same text. */
+  @Test
+  @ExpectedToFail(value = "WRONG-328", withExceptions = AssertionError.class)
+  void refusesOneSeatNumberForEachRowWithoutATotal() {
+    assertThatIOException()
+        .isThrownBy(() -> parseManifest("section,row,seats\nS,A,7\nS,B,12", UTF_8));
   }
 
   @Test
