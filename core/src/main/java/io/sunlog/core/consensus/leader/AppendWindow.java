@@ -86,6 +86,9 @@ final class AppendWindow {
   /** Whether a command waits for an entry's execution to cover it. */
   private boolean awaitingMeasurement;
 
+  /** Whether the last proposal found no room. */
+  private boolean full;
+
   AppendWindow(ReplicaContext context, LocalState local, Applier applier) {
     this.context = context;
     this.local = local;
@@ -105,6 +108,7 @@ final class AppendWindow {
     uncoveredCount = 0;
     awaitingMeasurement = false;
     awaitingDisks = false;
+    full = false;
     if (!commitLimit.isCongested()) {
       roundTripNanos =
           local
@@ -117,6 +121,7 @@ final class AppendWindow {
   /** Returns whether the window has room. If not, it notes that a proposal waits for it. */
   boolean checkRoom() {
     releaseCharges();
+    full = true;
     if (getUncommittedBytes() >= getMaxUncommittedBytes()) {
       commitLimit.recordExcessWork();
       return false;
@@ -125,7 +130,12 @@ final class AppendWindow {
       executionLimit.recordExcessWork();
       return false;
     }
-    return unappliedNanos < getMaxUnappliedNanos() && !awaitingMeasurement;
+    full = unappliedNanos >= getMaxUnappliedNanos() || awaitingMeasurement;
+    return !full;
+  }
+
+  boolean isFull() {
+    return full;
   }
 
   /**

@@ -4,6 +4,7 @@ import io.sunlog.core.consensus.replication.Replicator;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.recovery.Bootstrap;
@@ -25,6 +26,9 @@ final class LeaderHealth {
   /** Peers that are as late have stopped serving by then, and so get no handoff. */
   private static final long MAX_EXECUTION_DELAY_NANOS = 3000 * Timeouts.MILLISECOND;
 
+  /** How long a new leader's first append may fail to reach voters that reply promptly. */
+  private static final long FIRST_APPEND_TIMEOUT_NANOS = 1000 * Timeouts.MILLISECOND;
+
   /** The timeout for replies, plus the round trip by which a heartbeat precedes its reply. */
   private static final long WITNESS_TIMEOUT_NANOS =
       Timeouts.FAILURE_TIMEOUT_NANOS + 250 * Timeouts.MILLISECOND;
@@ -35,6 +39,7 @@ final class LeaderHealth {
   private final LogView log;
   private final Applier applier;
   private final Replicator replicator;
+  private final AppendWindow window;
   private final RejoinWait rejoinWait;
   private final LinkHealth links;
   private final FailureDetectorView detector;
@@ -45,6 +50,7 @@ final class LeaderHealth {
   private final ReplicaContext.Stopwatch sinceSample;
   private final ReplicaContext.Stopwatch sinceCommitSample;
   private final ReplicaContext.Stopwatch sinceDiskProgress;
+  private final ReplicaContext.Stopwatch sincePossibleDelivery;
 
   private boolean bootstrapComplete;
   private long observedCommitIndex;
@@ -58,6 +64,7 @@ final class LeaderHealth {
       SlowReplicas slowReplicas,
       Applier applier,
       Replicator replicator,
+      AppendWindow window,
       Payload firstEntry) {
     this.context = context;
     this.local = local;
@@ -65,6 +72,7 @@ final class LeaderHealth {
     this.log = local.log();
     this.applier = applier;
     this.replicator = replicator;
+    this.window = window;
     links = new LinkHealth(context, local, replicator.createLinkBacklogs());
     detector = local.detector();
     rejoinWait = new RejoinWait(context, local, replicator, firstEntry);
@@ -75,25 +83,22 @@ final class LeaderHealth {
     sinceSample = context.startStopwatch();
     sinceCommitSample = context.startStopwatch();
     sinceDiskProgress = context.startStopwatch();
+    sincePossibleDelivery = context.startStopwatch();
   }
 
   LinkHealth getLinks() {
     return links;
   }
 
-  /**
-   * Returns the most severe reason to replace this leader, or null. Call it at each tick.
-   *
-   * @param congested see {@link LinkHealth#checkBacklog}
-   */
-  @Nullable Impairment findImpairment(boolean congested) {
+  /** Returns the most severe reason to replace this leader, or null. Call it at each tick. */
+  @Nullable Impairment findImpairment() {
     if (!local.disk().isStalled()) {
       sinceDiskProgress.restart();
     }
     String reason = findReasonToStepDown();
     if (reason != null) {
       return Impairment.ofLostQuorum(reason);
-    } else if (links.checkBacklog(congested)) {
+    } else if (links.checkBacklog(window.isLimitedByLinks())) {
       return reportSlowLinks();
     } else if (lacksOnlyWitnesses()) {
       return Impairment.ofOwnFault("slow leader", "too few peers reply to the leader", false);
@@ -163,6 +168,9 @@ final class LeaderHealth {
     if (!replicator.hasQuorumContact(getReplyTimeoutNanos()) && !links.isAwaitingTransfer()) {
       return "fewer than " + log.getQuorums().replicationQuorum() + " voters reply";
     }
+    if (isFirstAppendLost()) {
+      return "its appends do not reach an election quorum that answers its heartbeats";
+    }
     if (hasLostWitnesses(WITNESS_TIMEOUT_NANOS)) {
       return "too few peers reply for its commits to survive a rollback";
     }
@@ -178,6 +186,28 @@ final class LeaderHealth {
       return "an election quorum does not hold the first entry of a new cluster's leader";
     }
     return null;
+  }
+
+  /**
+   * A first append is small, so no slow link explains its absence. A stall or a late reply of one
+   * of those voters restarts the timeout.
+   */
+  private boolean isFirstAppendLost() {
+    PeerView peers = local.peers();
+    if (replicator.isEstablished()
+        || peers.countPeers(this::isPromptAndLeaderless)
+            < context.getMembership().getElectionQuorum()
+        || !peers.hasConnectedPeer(peers::reachesQuorumWithoutThisReplica)) {
+      sincePossibleDelivery.restart();
+    }
+    return sincePossibleDelivery.hasElapsed(detector.extendTimeout(FIRST_APPEND_TIMEOUT_NANOS));
+  }
+
+  private boolean isPromptAndLeaderless(int peer) {
+    return detector.isPromptVoter(peer)
+        && local
+            .peers()
+            .isConnected(peer, heartbeat -> heartbeat.leader() == Membership.NO_REPLICA);
   }
 
   /**
@@ -256,14 +286,17 @@ final class LeaderHealth {
     return sinceApplied.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS);
   }
 
-  /** A follower would send its requests to a proxy, but a leader's own clients have none. */
+  /**
+   * A follower would send its requests to a proxy, but a leader's own clients have none, and a full
+   * window holds back every replica's writes.
+   */
   private boolean isExecutionLate() {
     if (applier.getAppliedIndex() >= sampledCommitIndex) {
       sampledCommitIndex = log.getCommitIndex();
       sinceCommitSample.restart();
     }
     return sinceCommitSample.hasElapsed(detector.extendTimeout(MAX_EXECUTION_DELAY_NANOS))
-        && local.peers().getRequestRates().computeShare(context.getSelf()) > 0;
+        && (window.isFull() || local.peers().getRequestRates().computeShare(context.getSelf()) > 0);
   }
 
   /**

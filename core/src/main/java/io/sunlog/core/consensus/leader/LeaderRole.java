@@ -259,7 +259,13 @@ public final class LeaderRole {
       return;
     }
     Replicator replicator = leadership.getReplicator();
-    if (replicator.getTerm() != terms.getTerm()) {
+    boolean termEnded = replicator.getTerm() != terms.getTerm();
+    if (replicator.isHandoffUnreplicated()
+        && (termEnded || sinceHandoff.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS))) {
+      // That entry gives this replica the longest log, so it would win the next election.
+      recovery.recordResignation();
+    }
+    if (termEnded) {
       stepDown(replicator, "term " + terms.getTerm() + " has begun");
       return;
     }
@@ -307,7 +313,7 @@ public final class LeaderRole {
   private void startLeadership(Payload firstEntry) {
     Replicator replicator = new Replicator(context, local, log, terms, recovery, snapshotter);
     LeaderHealth health =
-        new LeaderHealth(context, local, slowReplicas, applier, replicator, firstEntry);
+        new LeaderHealth(context, local, slowReplicas, applier, replicator, window, firstEntry);
     leadership =
         new Leadership(context, local, applier, replicator, holder, window, health, firstEntry);
     log.discardInheritedGain();
@@ -322,8 +328,7 @@ public final class LeaderRole {
     if (recovery.getEpochGuard().isIdentificationDue()) {
       resignLeadership(
           active, "all replicas will elect a leader, which gives the upgraded log its epoch");
-    } else if (!leaveIfImpaired(
-            active, active.getHealth().findImpairment(window.isLimitedByLinks()), isEligible)
+    } else if (!leaveIfImpaired(active, active.getHealth().findImpairment(), isEligible)
         && !leaveIfImpaired(active, findBlockedRevocation(active), isEligible)
         && replicator.isEstablished()) {
       active.appendDueEntries();
@@ -374,8 +379,9 @@ public final class LeaderRole {
     slowReplicas.recordStepDown();
     stepDown(active.getReplicator(), reason);
     if (active.getHealth().getLinks().delaysElection()) {
-      // Heartbeats carry the term past the queued appends, which the followers then ignore.
-      terms.observeTerm(terms.getTerm() + 1);
+      // Heartbeats carry the term past the queued appends, which the followers then ignore. It has
+      // no candidate, so the next election must not wait for its timeout.
+      terms.observeFastTerm(terms.getTerm() + 1);
     }
   }
 

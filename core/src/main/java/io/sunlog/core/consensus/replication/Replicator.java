@@ -118,6 +118,11 @@ public final class Replicator {
     return handoffIndex == Long.MAX_VALUE;
   }
 
+  /** Returns whether this replica has appended a handoff entry that {@code w} voters lack. */
+  public boolean isHandoffUnreplicated() {
+    return !isLeading() && getIndexHeldBy(log.getQuorums().replicationQuorum()) < handoffIndex;
+  }
+
   /** Returns whether this leader's first entry, and so every earlier one, is committed. */
   public boolean isEstablished() {
     return log.getCommitIndex() >= takeoverIndex;
