@@ -133,6 +133,7 @@ Bugs:
 - [HANG-600: a leader did not count a voter that only it was far from](hang-600-excluded-voter-is-not-counted.md)
 - [HANG-601: a leader in a crash loop won after each restart, without end](hang-601-crashing-leader-wins-again.md)
 - [HANG-602: a leader with slow loads answered none of its own clients](hang-602-leader-applies-late.md)
+- [HANG-603: failed leaderships and other waits add up to over 10 s](hang-603-failed-leaderships-add-up.md)
 - [HANG-260: probes and resent backlogs kept slow links full](hang-260-probes-and-backlogs-fill-slow-links.md)
 - [HANG-263: after a late election, a gateway sent its oldest writes first](hang-263-backlog-goes-oldest-first.md)
 
@@ -653,7 +654,7 @@ Bugs:
 - [WRONG-64: the simulator's history check reports a correct result (no bug in the product)](wrong-64-history-check-outruns-feed.md)
 - [The simulator excuses only LOSS-12's second](bounding-the-excused-loss.md)
 - [The campaign's profile `outages`](campaign-profile-outages.md)
-- [A large campaign of outages, and HANG-603 (open)](large-campaign-of-outages.md)
+- [A large campaign of outages](large-campaign-of-outages.md)
 - [Scripts for HANG-261 and HANG-263](scripts-for-hang-261-and-263.md)
 - [The restore test asked a learner whether it was restored](restore-test-asked-a-learner.md)
 

@@ -10,3 +10,12 @@
 The first version did not look at the clients, and moved the leader of a test of cold writes, which answered none itself.
 
 **Test.** `CombinedOutageTest.leaderWhoseLoadsAreSlowAnswersItsOwnClients`, which had no write in 40 s. No campaign has run with this fix.
+
+## A leader without clients
+
+Seed 602030714 seemed to be a follower with a slow disk that left its proxy too early. Its full trace shows that the follower was current, and proposed its write six times. The leader had a disk of 0.6 s, applied an election's backlog 10 s late, and appended nothing meanwhile, as its append window counts unapplied commands.
+It had no clients of its own, so it did not hand off. The other gateways had merely been answered before the window filled.
+
+**Fix.** A full append window counts like the leader's own clients. The seed's writes resume after 6.2 s instead of 12.8 s.
+
+**Test.** `CombinedOutageTest.leaderWhoseLoadsAreSlowDoesNotStopTheWritesOfItsPeers`. Without the fix a peer's write times out, and its retry succeeds after 6.7 s.

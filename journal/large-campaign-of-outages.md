@@ -19,12 +19,14 @@ Each failed seed was still without a write at 10 s, and none broke a safety inva
 |---|---|---|
 | A replica in a crash loop wins again | 602040030, 602041276, probably 602041166 | [HANG-601](hang-601-crashing-leader-wins-again.md), fixed |
 | Two candidates skip their pre-vote together | 602030318 | A mistake in [HANG-25's fix](hang-25-restart-of-seven.md), fixed |
-| Only a replica with a slow disk has no write | 602020702, 602020853 and 602030714, traced to loads; about eight more alike | [HANG-602](hang-602-leader-applies-late.md), fixed for a leader. 602030714 is a follower that leaves its proxy too early, and is open |
+| Only a replica with a slow disk has no write | 602020702, 602020853 and 602030714, traced to loads; about eight more alike | [HANG-602](hang-602-leader-applies-late.md), fixed. 602030714 was first read as a follower that leaves its proxy too early |
 | Restarted voters wait for a delayed or crashing holder | 602030374, 602040350, 602040407, 604000519, 604040688 | HANG-376 |
-| Failed leaderships, restarts and catch-ups add up | 602000250, 602000334, 602020457, 602030143, 602040600, 602040695, 604000073, 604020154 | HANG-603, open |
-| A leader on a slow uplink commits nothing and stays; all replicas apply late | 604000411, 602021240; 604020436, 604040889 | Not traced |
+| Failed leaderships, restarts and catch-ups add up | 602000250, 602000334, 602020457, 602030143, 602040600, 602040695, 604000073, 604020154 | [HANG-603](hang-603-failed-leaderships-add-up.md), partly fixed |
+| A leader on a slow uplink commits nothing and stays; all replicas apply late | 604000411, 602021240; 604020436, 604040889 | Later traced, except the last: HANG-603 and 602 |
 
-## HANG-603 (open)
+## HANG-603
+
+This was the first reading. [Its own entry](hang-603-failed-leaderships-add-up.md) has the fixes.
 
 Each replica that cannot replicate leads once, for 2 s, and the next election starts 1.2 to 1.8 s later. After a restart of all, two of them leave under a second for the commit.
 `CombinedOutageTest.writesResumeAfterARestartOfAllBesideTwoReplicasThatCannotReplicate` takes 11.5 s, with one slow disk among the seven, and is expected to fail. No fix was attempted.
