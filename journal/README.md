@@ -582,6 +582,7 @@ Bugs:
 - [HANG-703: one replica's expired certificate ended every new stream](hang-703-one-refusal-ends-streams.md)
 - [HANG-704: a gateway's seat streams never left a replica whose new connections hang](hang-704-new-streams-hang-at-one-replica.md)
 - [WRONG-800: a resumed Java seat stream over HTTP reported index 0](wrong-800-resumed-stream-has-index-0.md)
+- [HANG-802: after the GOAWAY for cancelled calls, a large response was cut off](hang-802-goaway-cuts-a-large-response.md)
 - [HANG-803: on a slow link, the TypeScript client never got a large page](hang-803-typescript-copies-share-a-slow-link.md)
 - [CRASH-705: 28 invalid requests of 300 kB ended a gateway](crash-705-gateway-keeps-parsed-requests.md)
 - [CRASH-801: small writes of disconnected callers ended a gateway](crash-801-small-writes-of-disconnected-callers.md)

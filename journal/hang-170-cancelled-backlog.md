@@ -20,7 +20,7 @@ A connection with an open streaming call is exempt, since that needs its input.
 
 [The alternated runs](edge-under-load.md#retry-storms) have the result. The tool's imitated stub now follows a GOAWAY frame as grpc-java does: its old calls move to the new connection, and are not dropped.
 
-**Cost.** A client that cancels 1,024 calls in a burst reconnects. A response that still needs a window update then stalls, and its connection closes after 10 s.
+**Cost.** A client that cancels 1,024 calls in a burst reconnects. A response that still needs a window update then stalled, until [HANG-802](hang-802-goaway-cuts-a-large-response.md) was fixed.
 
 **Tests.** `ExpiredUnaryCallTest.longCancelledBacklogIsDroppedAndTheStartedCallIsAnswered` and `connectionWithAStreamingCallKeepsItsInput`.
 `RetryStormTest.stubAtThreeTimesTheCapacityGetsMostOfTheCapacity` is still expected to fail. Its stub now reconnects after a GOAWAY frame, and has one exchange in a round instead of two; its load and its assertion are the same.

@@ -78,6 +78,24 @@ class ExpiredUnaryCallTest {
     assertThat(fixture.node.submissions).isEmpty();
   }
 
+  /** HANG-802. The response exceeds HTTP/2's default window of 65,535 bytes. */
+  @Test
+  void startedCallGetsItsWindowUpdatesAfterTheBacklogIsDropped() throws Exception {
+    int responseBytes = 100_000;
+    int startedId = client.startCall(SunlogGrpc.getGetSeatMethod());
+    client.sendLastMessage(startedId, createRead("started"));
+    ManualNode.Submission started = fixture.node.submissions.take();
+    sendLongCancelledBacklog();
+    client.exchangeSettingsUntilGoAway();
+    assertThat(client.getGoAwayStreamId()).isEqualTo(startedId);
+
+    started.callback().accept(new Outcome.NotEnabled("x".repeat(responseBytes)));
+    client.enlargeWindow(0, responseBytes);
+    client.enlargeWindow(startedId, responseBytes);
+
+    assertThat(client.readResponseBytes()).isGreaterThan(responseBytes);
+  }
+
   @Test
   void connectionWithAStreamingCallKeepsItsInput() throws Exception {
     client.startCall(SunlogGrpc.getExecuteMethod());

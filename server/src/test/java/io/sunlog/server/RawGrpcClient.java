@@ -14,10 +14,14 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 
-/** An HTTP/2 connection that can leave messages incomplete. It never enlarges a window. */
+/**
+ * An HTTP/2 connection that can leave messages incomplete. It enlarges a window only on request.
+ */
 final class RawGrpcClient {
   private final Socket socket;
   private final ByteBuf unsentFrames = Unpooled.buffer();
@@ -88,6 +92,12 @@ final class RawGrpcClient {
     sendFrame(Http2FrameTypes.RST_STREAM, new Http2Flags(), streamId, errorCode);
   }
 
+  /** {@code streamId} is 0 for the connection's window. */
+  void enlargeWindow(int streamId, int addedBytes) throws IOException {
+    byte[] increment = ByteBufUtil.getBytes(Unpooled.copyInt(addedBytes));
+    sendFrame(Http2FrameTypes.WINDOW_UPDATE, new Http2Flags(), streamId, increment);
+  }
+
   /** Defers all frames to one write in the next {@link #exchangeSettings}. */
   void startBuffering() {
     buffering = true;
@@ -144,6 +154,26 @@ final class RawGrpcClient {
       if ((byte) lengthAndType == Http2FrameTypes.DATA) {
         return streamId;
       }
+    }
+  }
+
+  /** Returns the size of the DATA frames up to the next trailers, or up to the connection's end. */
+  int readResponseBytes() throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    int dataBytes = 0;
+    try {
+      while (true) {
+        int lengthAndType = input.readInt();
+        Http2Flags flags = new Http2Flags(input.readByte());
+        input.skipNBytes(Integer.BYTES + (lengthAndType >>> Byte.SIZE));
+        if ((byte) lengthAndType == Http2FrameTypes.DATA) {
+          dataBytes += lengthAndType >>> Byte.SIZE;
+        } else if ((byte) lengthAndType == Http2FrameTypes.HEADERS && flags.endOfStream()) {
+          return dataBytes;
+        }
+      }
+    } catch (EOFException | SocketException closed) {
+      return dataBytes;
     }
   }
 

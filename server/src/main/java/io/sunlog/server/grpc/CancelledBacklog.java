@@ -1,19 +1,20 @@
 package io.sunlog.server.grpc;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.util.ReferenceCountUtil;
 import io.sunlog.server.network.MemoryAccount;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drops the input of a connection whose socket is full of cancelled unary calls. Decoding such a
  * call costs half as much as answering one, and a socket holds over 100,000. A GOAWAY frame names
- * the last call that has started, so the client may repeat the later ones on a new connection. See
- * journal/hang-170-cancelled-backlog.md.
+ * the last call that has started, so the client may repeat the later ones on a new connection.
+ * Window updates still pass, for the responses. See journal/hang-170-cancelled-backlog.md.
  *
  * <p>This handler precedes the HTTP/2 decoder.
  */
@@ -25,6 +26,9 @@ final class CancelledBacklog extends ChannelInboundHandlerAdapter {
   /** A call waits for at most half of this, and its request then takes at most the rest. */
   private static final int CLOSE_TIMEOUT_SECONDS = 10;
 
+  /** Twice the largest frame. Without a frame's end in these, window updates are dropped too. */
+  private static final int MAX_SEARCHED_BYTES = 32 << 10;
+
   private final Http2ConnectionHandler handler;
   private final MemoryAccount account;
 
@@ -34,7 +38,10 @@ final class CancelledBacklog extends ChannelInboundHandlerAdapter {
   private int previousCancelledCount;
   private int lastStartedStreamId;
   private int streamingCallCount;
+  private boolean frameEnded;
+  private int searchedBytes;
   private boolean dropping;
+  private @Nullable WindowUpdateFilter filter;
 
   CancelledBacklog(Http2ConnectionHandler handler, MemoryAccount account) {
     this.handler = handler;
@@ -43,6 +50,10 @@ final class CancelledBacklog extends ChannelInboundHandlerAdapter {
 
   void recordCancellation() {
     cancelledCount++;
+  }
+
+  void recordFrameEnd() {
+    frameEnded = true;
   }
 
   void recordStart(int streamId) {
@@ -56,14 +67,35 @@ final class CancelledBacklog extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!dropping && cancelledCount > MAX_CANCELLED_COUNT && streamingCallCount == 0) {
-      dropping = true;
-      sendGoAway(context.pipeline().context(handler));
+    ByteBuf input = (ByteBuf) message;
+    while (!dropping && isOverLimit() && input.isReadable()) {
+      searchFrameEnd(context, input);
     }
-    if (dropping) {
-      ReferenceCountUtil.release(message);
-    } else {
-      context.fireChannelRead(message);
+    if (!dropping) {
+      context.fireChannelRead(input);
+      return;
+    }
+    try {
+      if (filter != null) {
+        filter.filterInput(input, context::fireChannelRead);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  private boolean isOverLimit() {
+    return cancelledCount > MAX_CANCELLED_COUNT && streamingCallCount == 0;
+  }
+
+  /** Only the decoder knows where a frame ends, so it gets single bytes until one does. */
+  private void searchFrameEnd(ChannelHandlerContext context, ByteBuf input) {
+    frameEnded = false;
+    context.fireChannelRead(input.readRetainedSlice(1));
+    if (isOverLimit() && (frameEnded || ++searchedBytes > MAX_SEARCHED_BYTES)) {
+      dropping = true;
+      filter = frameEnded ? new WindowUpdateFilter(lastStartedStreamId) : null;
+      sendGoAway(context.pipeline().context(handler));
     }
   }
 

@@ -140,6 +140,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
       int padding,
       boolean endOfStream)
       throws Http2Exception {
+    backlog.recordFrameEnd();
     if (!client.admitRequest()) {
       return;
     }
@@ -189,6 +190,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
   public int onDataRead(
       ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
       throws Http2Exception {
+    backlog.recordFrameEnd();
     int frameBytes = data.readableBytes() + padding;
     Http2Stream stream = streams.stream(streamId);
     UnaryCall call = stream.getProperty(unaryKey);
@@ -213,6 +215,7 @@ final class GrpcConnection extends Http2FrameListenerDecorator {
   @Override
   public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode)
       throws Http2Exception {
+    backlog.recordFrameEnd();
     UnaryCall call = streams.stream(streamId).getProperty(unaryKey);
     if (call != null && call.awaitsStart()) {
       backlog.recordCancellation();
