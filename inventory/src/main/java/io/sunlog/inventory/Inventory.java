@@ -213,7 +213,7 @@ public final class Inventory implements StateMachine {
 
   private void limitOrderIndex() {
     if (enabledVersion >= 4) {
-      events.getOrderIndex().setMemoryBudget(memoryBudgetBytes);
+      events.getOrderIndex().setBudgets(memoryBudgetBytes, diskBudgetBytes);
     }
   }
 
@@ -221,6 +221,7 @@ public final class Inventory implements StateMachine {
   public void setDiskBudget(long budgetBytes) {
     diskBudgetBytes = budgetBytes;
     events.getEvictedChanges().setDiskBudget(budgetBytes);
+    limitOrderIndex();
   }
 
   @Override
@@ -230,7 +231,11 @@ public final class Inventory implements StateMachine {
 
   @Override
   public long getModelledBytes() {
-    return diskBudgetBytes == 0 ? totals.getModelledBytes() : totals.getDiskBytes();
+    return diskBudgetBytes == 0 ? totals.getModelledBytes() : computeDiskBytes();
+  }
+
+  private long computeDiskBytes() {
+    return totals.getDiskBytes() + events.getOrderIndex().getExcessIdBytes();
   }
 
   @Override
@@ -547,7 +552,7 @@ public final class Inventory implements StateMachine {
             : totals.getEventBytes() - unneededEventBytes;
     return diskBudgetBytes == 0
         ? totals.getModelledBytes() + addedBytes < memoryBudgetBytes
-        : totals.getDiskBytes() + addedBytes < diskBudgetBytes
+        : computeDiskBytes() + addedBytes < diskBudgetBytes
             && totals.getIndexBytes() + neededBytes + addedBytes < memoryBudgetBytes;
   }
 

@@ -8,8 +8,8 @@ import java.util.Objects;
  * Adds the orders from before inventory version 3 to the {@link OrderIndex}, event by event. Log
  * entries drive it, so every replica's index has the same bytes.
  *
- * <p>When most entries are of orders that are gone, it adds all orders again, and then removes the
- * earlier runs. See journal/other-385-order-index.md.
+ * <p>When most entries are of orders that are gone, or the runs repeat many ids, it adds all orders
+ * again, and then removes the earlier runs. See journal/other-385-order-index.md.
  */
 final class OrderBackfill {
   private static final int MAX_DUE_STEPS = 8;
@@ -51,16 +51,20 @@ final class OrderBackfill {
     return started && (rebuiltRun > 0 || lastEventId.equals(COMPLETE));
   }
 
-  /** Starts to add all orders again, if the runs have over twice their entries and one more run. */
+  /**
+   * Starts to add all orders again, if the runs have over twice their entries and one more run, or
+   * excess ids. The new runs have the events in order, and so repeat few ids.
+   */
   void startRebuildIfDue() {
     OrderIndex index = store.getOrderIndex();
     long excessEntryCount = index.countRunEntries() - OrderIndexRun.ENTRY_COUNT;
     EventTotals totals = store.getTotals();
     long maxOrderCount =
         (totals.getModelledBytes() - totals.getDiskBytes()) / MemoryModel.DERIVED_ORDER_BYTES;
-    if (excessEntryCount > 2 * maxOrderCount && lastEventId.equals(COMPLETE)) {
+    if ((excessEntryCount > 2 * maxOrderCount || index.getExcessIdBytes() > 0)
+        && lastEventId.equals(COMPLETE)) {
       rebuiltRun = index.getRunCount();
-      index.setMissingChunkCount(0);
+      index.startRebuild();
       partialEventId = "";
       finishEvent("");
     }

@@ -2,6 +2,7 @@ package io.sunlog.inventory;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the events in which a buyer may have orders. Each new order appends an entry in memory, and
  * each {@link OrderIndexRun#ENTRY_COUNT} entries become a run on disk, or fewer if their events'
- * ids take much heap. An entry outlasts its order until the {@link OrderBackfill} has replaced its
- * run, so a reader must check the event. See journal/groups-and-buyer-orders.md.
+ * ids take much heap or disk. An entry outlasts its order until the {@link OrderBackfill} has
+ * replaced its run, so a reader must check the event. See journal/groups-and-buyer-orders.md.
  *
  * <p>Only the thread that applies commands appends, and any thread may search.
  */
@@ -39,6 +40,14 @@ final class OrderIndex {
    * The heap of an id besides its characters. It decides a snapshot's bytes, so it must not change.
    */
   private static final int ID_BYTES = 96;
+
+  /** The chunks' stored ids, and the runs' beyond one for each event, may each have this part. */
+  private static final int DISK_BUDGET_DIVISOR = 32;
+
+  private static final long MIN_STORED_ID_LIMIT_BYTES = 2 << 20;
+
+  /** An id in a run or a chunk, with its length. */
+  static final int MAX_STORED_ID_BYTES = 1 + Limits.MAX_EVENT_ID_LENGTH;
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -82,6 +91,7 @@ final class OrderIndex {
   private final SequencedMap<Search, Progress> searches = new LinkedHashMap<>();
   private volatile Tail tail = new Tail(0, 0, List.of());
   private long idLimitBytes = Long.MAX_VALUE;
+  private long storedIdLimitBytes = Long.MAX_VALUE;
 
   // The distinct ids of the tail's first chunks, and their heap.
   private final Set<String> countedIds = new HashSet<>();
@@ -91,13 +101,48 @@ final class OrderIndex {
   /** The chunks by which the runs since the start of the last rebuild fall short of full ones. */
   private long missingChunkCount;
 
+  /** The size of the ids in the runs that inventory version 4 or later has ended. */
+  private long runIdBytes;
+
+  /** The part of {@link #runIdBytes} that the rebuild in progress will remove. */
+  private long obsoleteIdBytes;
+
   OrderIndex(EventStore store) {
     this.store = store;
   }
 
-  /** Only inventory version 4 and later may call it. See journal/crash-640-order-index-ids.md. */
-  void setMemoryBudget(long budgetBytes) {
-    idLimitBytes = Math.max(MIN_ID_LIMIT_BYTES, budgetBytes / ID_BUDGET_DIVISOR);
+  /**
+   * Only inventory version 4 and later may call it. {@code diskBytes} is 0 if it is unknown. See
+   * journal/crash-640-order-index-ids.md and journal/crash-810-order-index-fills-the-volume.md.
+   */
+  void setBudgets(long memoryBytes, long diskBytes) {
+    idLimitBytes = Math.max(MIN_ID_LIMIT_BYTES, memoryBytes / ID_BUDGET_DIVISOR);
+    storedIdLimitBytes =
+        diskBytes == 0
+            ? Long.MAX_VALUE
+            : Math.max(MIN_STORED_ID_LIMIT_BYTES, diskBytes / DISK_BUDGET_DIVISOR);
+  }
+
+  /** Returns the size of the runs' repeated ids that counts in the disk budget until a rebuild. */
+  long getExcessIdBytes() {
+    long repeatedBytes =
+        runIdBytes - (long) MAX_STORED_ID_BYTES * store.getTotals().getEventCount();
+    return repeatedBytes > storedIdLimitBytes ? repeatedBytes - storedIdLimitBytes : 0;
+  }
+
+  /** Returns the size of the ids that the entries in memory can add to the runs. */
+  long measureTailIdBytes() {
+    Set<String> ids = new HashSet<>();
+    for (OrderIndexChunk chunk : tail.chunks()) {
+      ids.addAll(Arrays.asList(chunk.eventIds).subList(0, chunk.getCount()));
+    }
+    return ids.stream().mapToLong(eventId -> 1 + eventId.length()).sum();
+  }
+
+  /** Makes the present runs obsolete. */
+  void startRebuild() {
+    missingChunkCount = 0;
+    obsoleteIdBytes = runIdBytes;
   }
 
   void addOrder(String buyer, String eventId) {
@@ -114,12 +159,15 @@ final class OrderIndex {
         - missingChunkCount * OrderIndexChunk.CAPACITY;
   }
 
-  long getMissingChunkCount() {
-    return missingChunkCount;
+  /** Returns the numbers for {@link #restoreCounts}, which are 0 before inventory version 4. */
+  long[] listCounts() {
+    return new long[] {missingChunkCount, runIdBytes, obsoleteIdBytes};
   }
 
-  void setMissingChunkCount(long count) {
-    missingChunkCount = count;
+  void restoreCounts(long newMissingChunkCount, long newRunIdBytes, long newObsoleteIdBytes) {
+    missingChunkCount = newMissingChunkCount;
+    runIdBytes = newRunIdBytes;
+    obsoleteIdBytes = newObsoleteIdBytes;
   }
 
   /**
@@ -185,6 +233,8 @@ final class OrderIndex {
   void removeRunsBefore(int run) {
     Tail previous = tail;
     tail = new Tail(run, previous.runCount(), previous.chunks());
+    runIdBytes -= obsoleteIdBytes;
+    obsoleteIdBytes = 0;
     for (int removed = previous.firstRun(); removed < run; removed++) {
       store.removeRun(OrderIndexRun.formatId(removed));
     }
@@ -226,18 +276,25 @@ final class OrderIndex {
     return !chunks.isEmpty() && chunks.getLast().getCount() == OrderIndexChunk.CAPACITY;
   }
 
-  /** The result depends only on the tail, whose chunks must all be full, and on the limit. */
+  /** The result depends only on the tail, whose chunks must all be full, and on the limits. */
   private boolean exceedsIdLimit() {
+    if (idLimitBytes == Long.MAX_VALUE) {
+      return false;
+    }
     List<OrderIndexChunk> chunks = tail.chunks();
-    long maxIdBytes = (long) (ID_BYTES + Limits.MAX_EVENT_ID_LENGTH) * countTailEntries();
-    while (maxIdBytes > idLimitBytes
-        && countedIdBytes <= idLimitBytes
-        && countedChunkCount < chunks.size()) {
-      for (String eventId : chunks.get(countedChunkCount++).eventIds) {
+    for (; countedChunkCount < chunks.size(); countedChunkCount++) {
+      for (String eventId : chunks.get(countedChunkCount).eventIds) {
         countedIdBytes += countedIds.add(eventId) ? ID_BYTES + eventId.length() : 0;
       }
     }
-    return countedIdBytes > idLimitBytes;
+    // A snapshot stores the distinct ids of each chunk.
+    long maxChunkIdBytes =
+        Math.min(getCountedStoredBytes(), MAX_STORED_ID_BYTES * OrderIndexChunk.CAPACITY);
+    return countedIdBytes > idLimitBytes || maxChunkIdBytes * chunks.size() > storedIdLimitBytes;
+  }
+
+  private long getCountedStoredBytes() {
+    return countedIdBytes - (ID_BYTES - 1L) * countedIds.size();
   }
 
   private void startChunk() {
@@ -252,6 +309,7 @@ final class OrderIndex {
   private void finishRun() {
     missingChunkCount +=
         (OrderIndexRun.ENTRY_COUNT - countTailEntries()) / OrderIndexChunk.CAPACITY;
+    runIdBytes += getCountedStoredBytes();
     store.addRun(new OrderIndexRun(tail.runCount(), tail.chunks()));
     tail = new Tail(tail.firstRun(), tail.runCount() + 1, List.of());
     countedIds.clear();

@@ -33,6 +33,12 @@ final class PartialInventoryReplay implements PartialReplay {
   private boolean areStreamsUnknown;
   private long marginBytes;
 
+  /**
+   * Bounds what an intact {@link OrderIndex} counts in the disk budget, as its runs and rebuilds
+   * end at other orders. It is -1 before the first skipped command.
+   */
+  private long indexedIdBytes = -1;
+
   /** The skipped writes that may have added an event or seats. */
   private long skippedPlanCount;
 
@@ -44,6 +50,8 @@ final class PartialInventoryReplay implements PartialReplay {
   @Override
   public Optional<byte[]> applyCommand(long index, long logTimeMillis, byte[] command) {
     if (marginBytes == 0 || hasKnownResult(CommandCodec.decodeIfValid(command))) {
+      indexedIdBytes +=
+          marginBytes == 0 ? 0 : estimateIndexedIdBytes(CommandCodec.decodeIfValid(command));
       EventTotals totals = events.getTotals();
       long modelledBytes = totals.getModelledBytes();
       long diskBytes = totals.getDiskBytes();
@@ -67,6 +75,11 @@ final class PartialInventoryReplay implements PartialReplay {
   public void skipCommand(byte[] command) {
     Command decoded = CommandCodec.decodeIfValid(command);
     marginBytes += estimateMaxGrowthBytes(decoded);
+    if (indexedIdBytes < 0) {
+      OrderIndex index = events.getOrderIndex();
+      indexedIdBytes = index.getExcessIdBytes() + index.measureTailIdBytes();
+    }
+    indexedIdBytes += estimateIndexedIdBytes(decoded);
     areStreamsUnknown |= decoded instanceof Command.AppendToStream;
     areGroupSettingsUnknown |= findGroupId(decoded) != null;
     for (EventCommand write : listWrites(decoded)) {
@@ -103,8 +116,14 @@ final class PartialInventoryReplay implements PartialReplay {
     return !dependsOnTotals(command)
         || inventory.staysBelowLimits(
             neededEventIds.stream().mapToLong(events::findModelledBytes).sum(),
-            marginBytes + estimateMaxGrowthBytes(command),
+            marginBytes + indexedIdBytes + estimateMaxGrowthBytes(command),
             addsSeats(command) ? skippedPlanCount + 1 : 0);
+  }
+
+  /** The orders of one step of a rebuild can be in nine runs. */
+  private static long estimateIndexedIdBytes(@Nullable Command command) {
+    long idCount = command instanceof Command.IndexOrders ? 9 : listWrites(command).size();
+    return idCount * OrderIndex.MAX_STORED_ID_BYTES;
   }
 
   private boolean isGroupUnknown(String groupId) {

@@ -3,6 +3,7 @@ package io.sunlog.inventory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The snapshot parts before the catalog: groups, and what the {@link OrderIndex} has in memory. */
@@ -15,13 +16,13 @@ final class SharedState {
     OrderIndex index = store.getOrderIndex();
     OrderBackfill backfill = store.getBackfill();
     ByteWriter writer = backfill.writeTo(new ByteWriter().writeNumber(index.getRunCount()));
-    // All three are 0 before inventory version 4, whose bytes do not change.
-    long missingChunkCount = index.getMissingChunkCount();
-    if (index.getFirstRun() > 0 || backfill.getRebuiltRun() > 0 || missingChunkCount > 0) {
+    // All these are 0 before inventory version 4, whose bytes do not change.
+    long[] counts = index.listCounts();
+    if (index.getFirstRun() > 0
+        || backfill.getRebuiltRun() > 0
+        || Arrays.stream(counts).anyMatch(count -> count > 0)) {
       writer.writeNumber(index.getFirstRun()).writeNumber(backfill.getRebuiltRun());
-    }
-    if (missingChunkCount > 0) {
-      writer.writeNumber(missingChunkCount);
+      Arrays.stream(counts).forEach(writer::writeNumber);
     }
     byte[] indexState = writer.toByteArray();
     List<MeasuredPart> parts = new ArrayList<>();
@@ -43,12 +44,14 @@ final class SharedState {
         case ORDER_INDEX -> {
           int runCount = body.readInt();
           store.getBackfill().restoreFrom(body);
-          boolean rebuilt = body.getPosition() < bytes.length;
-          store.getOrderIndex().restoreRuns(rebuilt ? body.readInt() : 0, runCount);
-          store.getBackfill().restoreRebuiltRun(rebuilt ? body.readInt() : 0);
-          store
-              .getOrderIndex()
-              .setMissingChunkCount(body.getPosition() < bytes.length ? body.readNumber() : 0);
+          boolean hasCounts = body.getPosition() < bytes.length;
+          store.getOrderIndex().restoreRuns(hasCounts ? body.readInt() : 0, runCount);
+          store.getBackfill().restoreRebuiltRun(hasCounts ? body.readInt() : 0);
+          if (hasCounts) {
+            store
+                .getOrderIndex()
+                .restoreCounts(body.readNumber(), body.readNumber(), body.readNumber());
+          }
         }
         case ORDER_INDEX_CHUNK -> store.getOrderIndex().restoreChunk(body);
         case GROUP -> store.getTotals().getGroups().restoreGroup(body);

@@ -628,6 +628,77 @@ class PagedInventoryTest implements SnapshotReader {
     assertSameState();
   }
 
+  /** CRASH-810: each short run stored its events' ids again, outside the disk budget. */
+  @Test
+  void repeatedIdsOfTheOrderIndexCountInTheDiskBudgetUntilARebuild() throws IOException {
+    List<String> eventIds = createEventsWithLongIds(5000);
+    setBudgets(16 << 20, 20 << 20);
+    int roundCount = 0;
+    while (sellOneSeatOfEach(eventIds) && roundCount < 30) {
+      roundCount++;
+    }
+
+    assertThat(roundCount).as("rounds before the first rejection").isBetween(5, 25);
+    assertThat(inventory.getModelledBytes()).isGreaterThanOrEqualTo(20 << 20);
+    assertThat(saveSnapshot().sizeBytes()).isLessThan(20 << 20);
+    restartReplica();
+    setBudgets(16 << 20, 20 << 20);
+    assertThat(sellOneSeatOfEach(eventIds)).isFalse();
+    long fullBytes = saveSnapshot().sizeBytes();
+
+    // Deleted orders are not the reason, so only the ids can start the rebuild.
+    int stepCount = 0;
+    for (List<byte[]> steps = inventory.getDueCommands(0, Set.of());
+        !steps.isEmpty() && stepCount < 3 * eventIds.size();
+        steps = inventory.getDueCommands(0, Set.of())) {
+      steps.forEach(this::applyCommand);
+      stepCount += steps.size();
+    }
+
+    assertThat(inventory.getDueCommands(0, Set.of())).isEmpty();
+    assertThat(saveSnapshot().sizeBytes()).isLessThan(fullBytes);
+    assertThat(sellOneSeatOfEach(eventIds)).isTrue();
+    assertThat(listOrderedEvents("b1")).isEqualTo(eventIds.subList(0, 10));
+    assertSameState();
+  }
+
+  /** CRASH-810: each chunk in memory also stores its events' ids. */
+  @Test
+  void idsOfTheOrderIndexInMemoryTakeLittleOfTheDiskBudget() throws IOException {
+    List<String> eventIds = createEventsWithLongIds(1000);
+    setBudgets(1 << 30, 8 << 20);
+    for (int round = 0; round < 100; round++) {
+      assertThat(sellOneSeatOfEach(eventIds)).isTrue();
+    }
+
+    assertThat(saveSnapshot().sizeBytes()).isLessThan(8 << 20);
+    assertSameState();
+  }
+
+  private List<String> createEventsWithLongIds(int eventCount) throws IOException {
+    startReplica(disk);
+    List<String> eventIds = IntStream.range(0, eventCount).mapToObj("%0128d"::formatted).toList();
+    for (String eventId : eventIds) {
+      applyCommand(new Command.CreateEvent(eventId, List.of(new Section("a", 100, 0)), 0, true));
+    }
+    return eventIds;
+  }
+
+  private void setBudgets(long memoryBytes, long diskBytes) {
+    for (StateMachine machine : List.of(inventory, reference)) {
+      machine.setMemoryBudget(memoryBytes);
+      machine.setDiskBudget(diskBytes);
+    }
+  }
+
+  /** Returns whether the last order was sold. */
+  private boolean sellOneSeatOfEach(List<String> eventIds) {
+    var oneSeat = new SeatSelection.BestAvailable(1, "", true);
+    String buyer = "b" + log.size() / eventIds.size();
+    eventIds.forEach(eventId -> applyCommand(new Command.CreateOrder(eventId, buyer, oneSeat, "")));
+    return ResultCodec.decodeResult(results.getLast()) instanceof Result.Sold;
+  }
+
   private List<String> listOrderedEvents(String buyer) {
     byte[] query = QueryCodec.encodeQuery(new Query.ListBuyerOrders(buyer, "", 0, 10));
     var page = (Result.BuyerOrderPage) ResultCodec.decodeResult(inventory.executeQuery(query));
