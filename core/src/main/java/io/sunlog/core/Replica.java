@@ -245,7 +245,7 @@ public final class Replica {
     controlRequests =
         new ControlRequests(
             context,
-            terms,
+            local,
             router,
             applier,
             administrator,

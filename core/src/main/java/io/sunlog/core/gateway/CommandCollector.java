@@ -2,6 +2,7 @@ package io.sunlog.core.gateway;
 
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandBatchBuilder;
+import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.core.model.request.OutcomeListener;
@@ -53,7 +54,9 @@ final class CommandCollector {
       boolean blocked,
       OutcomeListener listener,
       long requestId) {
-    long issueIndex = command.clientId().issueIndex();
+    long issueIndex =
+        LogTag.computeRequiredIndex(
+            command.clientId().issueIndex(), intake.logTag, intake.highestKnownCommitIndex);
     // A batch waits until the commit index reaches maxIssueIndex, which must delay no other id.
     OpenBatch batch =
         findOrOpenBatch(

@@ -5,7 +5,8 @@ import io.sunlog.core.model.support.Wire;
 /**
  * Names a client session.
  *
- * @param issueIndex the issuing replica's highest known commit index
+ * @param issueIndex the issuing replica's highest known commit index, which can have a {@link
+ *     LogTag}
  * @param randomBits distinguishes the ids with one {@code issueIndex}
  */
 public record ClientId(@Wire.Signed long issueIndex, @Wire.Fixed long randomBits) {}
