@@ -302,6 +302,7 @@ Bugs:
 - [CRASH-481: snapshots replaced bytes faster than they copied](crash-481-copying-fell-behind.md)
 - [CRASH-640: the order index kept the ids of too many events](crash-640-order-index-ids.md)
 - [CRASH-641: the results kept for resends filled a small volume](crash-641-sessions-fill-the-volume.md)
+- [CRASH-810: the order index filled a volume below its budget](crash-810-order-index-fills-the-volume.md)
 - [HANG-190: a write that a group limits loaded all of the group's events](hang-190-group-loads-all-events.md)
 - [HANG-642: transactions in a group on disk stalled the protocol thread](hang-642-group-searches-stall-the-protocol.md)
 - [OTHER-643: many openings on disk stopped all expiries](other-643-openings-stop-expiries.md)

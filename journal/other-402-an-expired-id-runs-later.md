@@ -13,6 +13,24 @@
 | The log's identity in the checksum | The full fix. But the feed computes an id's text from the entry, also from a backup or an archive, so each of those formats would need to say which form its log uses. Not built |
 | **`invalid_client_id` for an id beyond the log and below the first random range** | Chosen. `invalid` describes one attempt, and both clients take a new id. No format changes |
 
-**What remains.** An id of a former log with the same `cluster_id` is accepted once the new log has reached its index. Its writes run at most once in the new log. A new `cluster_id` avoids it.
+That left an id accepted once the new log had reached its index.
 
-**Tests.** `GatewayBatchTest.clientIdBeyondTheLogDelaysNoOtherWrite`, which required the untrue answer before, and `FormerClientIdTest` on real processes, whose second test is expected to fail.
+## The log's tag
+The options above looked only at the random bits and the checksum. But a log that was never restored needs only 38 of the issue index's 64 bits. Under protocol 5, an id has a mark and 24 bits of the log's first epoch above those (`LogTag`).
+The entries store the tagged index, so the feed, backups and the archive print the same text with no change. Released ids lack the mark, and stay valid. All 64 random bits remain.
+
+A gateway treats another log's id as one beyond its log: it holds the write, and refuses it after a barrier. So a replica that does not know its epoch yet neither accepts nor refuses an id wrongly.
+After a restore or a recovery the tag is ignored, as every earlier id can then only fetch a kept result. The session table removes the tag only under protocol 5, so old entries keep their results.
+
+| Option | Why not |
+|---|---|
+| `log_id` in the checksum | A cluster that is created again from the same configuration has the same one |
+| Start every log at a random index, as a restore does | Indexes are documented to start at 1 |
+
+**Cost.** Up to 8 bytes more in each batch entry. Two logs have the same tag once in 16 million.
+
+**What remains.** An id without a tag is accepted once the new log has reached its index, and its writes run at most once there. Such are the ids from before protocol 5, and those of a log from before epochs, whose id can still change.
+A log cannot tell them from its own earlier ids without a record that it never issued any, which is a format change for ids that only old releases made.
+
+**Tests.** `GatewayBatchTest.clientIdBeyondTheLogDelaysNoOtherWrite`, which required the untrue answer before, and `clientIdOfAnotherLogIsRefusedAlthoughThisLogHasReachedItsIndex`; two in `SessionTableTest`; and `FormerClientIdTest` on real processes, whose second test failed without the tag.
+`GatewayBatchTest.untaggedClientIdOfAnotherLogIsRefused` is expected to fail.

@@ -19,6 +19,7 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatewayBatchTest extends Scenario {
   private static final int REQUEST_COUNT = 5;
@@ -98,6 +99,17 @@ class GatewayBatchTest extends Scenario {
       assertThat(awaitOutcome(other)).isEqualTo(Outcome.Refused.UNISSUED_CLIENT_ID);
       assertThat(awaitOutcome(own)).isInstanceOf(Outcome.Written.class);
     }
+  }
+
+  /** An earlier release has issued the id in a former log. */
+  @Test
+  @ExpectedToFail(value = "OTHER-402", withExceptions = AssertionError.class)
+  void untaggedClientIdOfAnotherLogIsRefused() {
+    startCluster();
+    ClientId otherId = new ClientId(cluster.getStatus(TOKYO_1).commitIndex(), 1);
+
+    assertThat(awaitOutcome(submitEmptyWrite(otherId)))
+        .isEqualTo(Outcome.Refused.UNISSUED_CLIENT_ID);
   }
 
   private Call submitEmptyWrite(ClientId id) {
