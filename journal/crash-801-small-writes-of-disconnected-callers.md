@@ -15,3 +15,8 @@ Found by an independent tester of the clients (a model), on real processes.
 **Cost.** Two atomic operations on a shared counter for each request, which were not timed. In an outage, disconnected callers can fill the sum for up to 5 s, and others are then `overloaded`.
 
 **Test.** `RequestForwarderTest.smallWritesOfDisconnectedCallersFitTheMemoryLimit`.
+
+## OTHER-804: the fix refused probes
+
+The same tester found that a full sum also refused status requests, 45 of 240, which the Java client takes for an unreachable gateway. The gateway answers those itself, so they now take nothing from the sum.
+The test is `probeIsAdmittedWhileThePendingRequestsAreAtTheirLimit`.

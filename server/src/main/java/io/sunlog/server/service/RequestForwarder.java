@@ -87,7 +87,9 @@ public final class RequestForwarder implements RequestExecutor {
     }
     MemoryAccount.Charge charge = account.createProcessingCharge();
     int heapBytes = estimateHeapBytes(request);
-    if (!charge.trySetBytes(heapBytes) || !budget.tryAcquireBytes(heapBytes)) {
+    // The gateway answers a probe itself, and a client takes a refused one for a failure.
+    int pendingBytes = request.hasGetStatus() ? 0 : heapBytes;
+    if (!charge.trySetBytes(heapBytes) || !budget.tryAcquireBytes(pendingBytes)) {
       charge.setBytes(0);
       refuseForMemory(requestId);
       return;
@@ -98,7 +100,7 @@ public final class RequestForwarder implements RequestExecutor {
           @Override
           public void onResponse(Request forwarded, Response response) {
             charge.setBytes(0);
-            budget.releaseBytes(heapBytes);
+            budget.releaseBytes(pendingBytes);
             if (response.hasSeatMap()) {
               caller.chargeSeatMap(response.getSerializedSize());
             }

@@ -74,6 +74,19 @@ class RequestForwarderTest {
     assertThat(pendingCalls).hasSize(admittedCount + 1);
   }
 
+  /** OTHER-804. */
+  @Test
+  void probeIsAdmittedWhileThePendingRequestsAreAtTheirLimit() {
+    while (budget.tryAcquireBytes(256)) {}
+    Request.Builder probe = Request.newBuilder();
+    probe.getGetStatusBuilder();
+
+    forwardRequest(Request.newBuilder().setGetSeat(GetSeatRequest.getDefaultInstance()).build());
+    assertThat(pendingCalls).isEmpty();
+    forwardRequest(probe.build());
+    assertThat(pendingCalls).hasSize(1);
+  }
+
   private MemoryAccount forwardRequest(Request request) {
     MemoryAccount account = memory.openAccount(() -> true, () -> {});
     ResponseSink sink =
