@@ -17,10 +17,13 @@ import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
+import io.sunlog.core.model.message.Message;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** The leader opens and closes sales at the times that their events name. */
 class ScheduledSaleTest extends Scenario {
@@ -125,6 +128,28 @@ class ScheduledSaleTest extends Scenario {
 
     assertLoadSucceeded(ofSeconds(1));
     assertThat(listScheduledWrites()).hasSize(saleCount).containsOnly("OPEN_EVENT");
+  }
+
+  /** The records fill the index window, and nothing commits for 1.5 s. */
+  @Test
+  void openingThatWaitsForRoomInTheLogIsAppendedOnce() {
+    startCluster();
+    long openingMillis = cluster.readMedianWallTimeMillis() + 4000;
+    Request.Builder sale = InventoryRequests.createEvent("sale", 10).toBuilder();
+    sale.getCreateEventBuilder().setOpensAt(formatTime(openingMillis));
+    awaitOk(submitWrite(TOKYO_1, sale.build()));
+    runUntilWallTime(openingMillis - 100);
+    Rule acknowledgements = network.holdMessages(Messages.hasType(Message.AppendAccepted.class));
+
+    for (int count = 0; count < 1000; count++) {
+      submitWrite(TOKYO_1, InventoryRequests.appendRecord(1));
+      cluster.runFor(Duration.ofNanos(50_000));
+    }
+    cluster.runFor(ofMillis(1500));
+    acknowledgements.releaseMessages();
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(listScheduledWrites()).containsExactly("OPEN_EVENT");
   }
 
   /** OTHER-643. The same sales as above, beside which a client's write takes under 1 s. */

@@ -293,7 +293,7 @@ public final class LeaderRole {
       if (active.isPolicyCurrent()) {
         active.getQuorumChanger().appendNextStep();
       }
-      active.proposeDueCommands(proposals.getIncoming());
+      active.proposeDueCommands(proposals);
       proposals.appendProposals(active, window);
     }
     if (replicator != null) {

@@ -280,7 +280,7 @@ final class Leadership {
   }
 
   /** A scheduled command passes through its scope's lease holder, like any other. */
-  void proposeDueCommands(ProposalQueue proposals) {
+  void proposeDueCommands(ProposalRouter proposals) {
     if (schedulingDue || hasTimetableWaitEnded()) {
       schedulingDue = false;
       proposeTimetableCommands(proposals);
@@ -292,8 +292,8 @@ final class Leadership {
   }
 
   /** These do not wait for the timetable's commands, which can need many loads. */
-  private void proposeExpiries(ProposalQueue proposals) {
-    Set<Long> scopesInFlight = listScopesInFlight();
+  private void proposeExpiries(ProposalRouter proposals) {
+    Set<Long> scopesInFlight = listScopesInFlight(proposals);
     long previousIndex = lastExpiryIndex;
     applier.requestDueCommands(
         log.getConfirmedLogTimeMillis(),
@@ -306,7 +306,7 @@ final class Leadership {
         });
   }
 
-  private void proposeTimetableCommands(ProposalQueue proposals) {
+  private void proposeTimetableCommands(ProposalRouter proposals) {
     long wallTimeMillis = context.getMedianWallTimeMillis();
     long delayMillis = applier.getTimetable().nextDueMillis() - wallTimeMillis;
     timetableWait =
@@ -318,7 +318,7 @@ final class Leadership {
     }
     prepareIndexWindow(wallTimeMillis);
     if (delayMillis <= 0) {
-      Set<Long> scopesInFlight = listScopesInFlight();
+      Set<Long> scopesInFlight = listScopesInFlight(proposals);
       applier.requestTimetableCommands(
           wallTimeMillis,
           scopesInFlight,
@@ -326,11 +326,18 @@ final class Leadership {
     }
   }
 
-  private Set<Long> listScopesInFlight() {
-    scheduledScopes
-        .values()
-        .removeIf(sinceProposal -> sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS));
+  /** An overdue command may be lost, unless it still waits in one of this replica's queues. */
+  private Set<Long> listScopesInFlight(ProposalRouter proposals) {
+    if (scheduledScopes.values().stream().anyMatch(Leadership::isOverdue)) {
+      proposals.forEachScheduledScope(
+          scope -> scheduledScopes.replace(scope, context.startStopwatch()));
+      scheduledScopes.values().removeIf(Leadership::isOverdue);
+    }
     return Set.copyOf(scheduledScopes.keySet());
+  }
+
+  private static boolean isOverdue(ReplicaContext.Stopwatch sinceProposal) {
+    return sinceProposal.hasElapsed(Timeouts.RESEND_INTERVAL_NANOS);
   }
 
   /** The window takes a commit to grow, so it must do that before many commands are due. */
@@ -357,7 +364,7 @@ final class Leadership {
 
   /** Returns the scopes of the proposed commands. */
   private Set<Long> proposeCommands(
-      List<byte[]> dueCommands, Set<Long> scopesInFlight, ProposalQueue proposals) {
+      List<byte[]> dueCommands, Set<Long> scopesInFlight, ProposalRouter proposals) {
     List<Payload.Command> commands = new ArrayList<>();
     Set<Long> scopes = new HashSet<>();
     for (byte[] command : dueCommands) {
@@ -368,7 +375,7 @@ final class Leadership {
       }
     }
     scopes.forEach(scope -> scheduledScopes.put(scope, context.startStopwatch()));
-    proposals.addCommands(commands, applier::getCommandScope);
+    proposals.getIncoming().addCommands(commands, applier::getCommandScope);
     return scopes;
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,16 @@ public final class ProposalQueue {
     }
     if (!builder.isEmpty()) {
       addProposal(new Proposal(builder.build(BatchOrigin.NONE), null, 0));
+    }
+  }
+
+  /** Passes the scopes of the queued scheduled commands to {@code action}. */
+  void forEachScheduledScope(LongConsumer action) {
+    for (QueuedProposal queued : proposals) {
+      CommandBatch batch = queued.proposal().batch();
+      for (int slot = 0; batch.isScheduled() && slot < batch.getScopeCount(); slot++) {
+        action.accept(batch.getScope(slot));
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import io.sunlog.statemachine.StateMachine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,14 @@ final class ProposalRouter {
 
   ProposalQueue getIncoming() {
     return incoming;
+  }
+
+  /** Passes {@code action} the scopes of the scheduled commands that wait for room in the log. */
+  void forEachScheduledScope(LongConsumer action) {
+    incoming.forEachScheduledScope(action);
+    for (ProposalQueue queue : awaitingLoads) {
+      queue.forEachScheduledScope(action);
+    }
   }
 
   /**
