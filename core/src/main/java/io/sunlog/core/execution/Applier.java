@@ -488,6 +488,7 @@ public final class Applier {
   /** Starts applying the next committed entries. */
   public void applyCommitted() {
     loads.observeProgress();
+    loads.updateResidentLimit();
     loads.resumeQueriesAfterSnapshot();
     loads.prefetchEntries(state.getIndex());
     if (!hasWork()) {

@@ -8,6 +8,8 @@ import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
 import io.sunlog.core.model.log.LogEntry;
 import io.sunlog.core.model.request.QueryBatch;
+import io.sunlog.core.model.memory.HeapShares;
+import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ProtocolEvent;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -69,6 +71,11 @@ public final class StateLoads {
       new IdentityHashMap<>();
   private final List<ColdQueries> failedQueries = new ArrayList<>();
   private @Nullable Pager pager;
+  private final ReplicaContext.Stopwatch sinceHeapCheck;
+
+  /** The heap from which the resident limit of {@link #pager} was computed. */
+  private long pagingHeapBytes;
+
   private long commandLoadBytes;
   private int reservationCount;
   private boolean evictionQueued;
@@ -108,6 +115,7 @@ public final class StateLoads {
     this.queue = queue;
     this.callbacks = callbacks;
     this.queryListener = queryListener;
+    sinceHeapCheck = context.createStopwatch();
   }
 
   /** Returns the pager of the present state, or null if that is not paged. */
@@ -120,6 +128,7 @@ public final class StateLoads {
       context.submitDiskRequest(new DiskRequest.DiscardState(pager));
     }
     pager = newPager;
+    pagingHeapBytes = context.getLimits().heapBytes();
     retryFailedLoads();
   }
 
@@ -238,6 +247,20 @@ public final class StateLoads {
       if (entryLoad != null && !entryLoadFailed) {
         restartStallTimer();
       }
+    }
+  }
+
+  /** Follows a change of the peers' heaps. */
+  void updateResidentLimit() {
+    Pager target = pager;
+    if (target == null || !sinceHeapCheck.restartIfElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
+      return;
+    }
+    long heapBytes = local.peers().getHeaps().findPagingHeapBytes();
+    if (heapBytes != pagingHeapBytes) {
+      pagingHeapBytes = heapBytes;
+      queue.addTask(_ -> target.setResidentLimit(HeapShares.computeResidentLimit(heapBytes)));
+      queueEviction();
     }
   }
 

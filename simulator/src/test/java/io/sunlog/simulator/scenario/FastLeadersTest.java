@@ -62,6 +62,27 @@ class FastLeadersTest extends Scenario {
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 
+  /** A successor that added half a round trip would gain 100 ms at each handoff. */
+  @Test
+  void handoffsOverAsymmetricLinksDoNotShortenHold() {
+    startCluster();
+    long endNanos = cluster.getNowNanos() + ofSeconds(TTL_SECONDS).toNanos();
+    awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, TTL_SECONDS)));
+
+    for (int handoff = 0; handoff < 12; handoff++) {
+      int leader = handoff % 2 == 0 ? TOKYO_1 : TOKYO_2;
+      int target = handoff % 2 == 0 ? TOKYO_2 : TOKYO_1;
+      network.delayOneWay(target, leader, ofMillis(200));
+      cluster.runFor(ofSeconds(1));
+      moveLeader(target);
+      network.healLink(target, leader);
+      cluster.runFor(ofSeconds(1));
+    }
+    cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).minusMillis(100));
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+  }
+
   @Test
   @ExpectedToFail(value = "OTHER-392", withExceptions = AssertionError.class)
   void distantHandoffsDoNotDelayAnExpiry() {

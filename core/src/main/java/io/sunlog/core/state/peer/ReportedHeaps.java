@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** The heap and volume that each replica last reported, and the budget that follows from them. */
 public final class ReportedHeaps {
   private final int self;
+  private final int toleratedFailures;
   private final long[] heapBytes;
   private final long[] volumeBytes;
   private final ReplicaContext.Stopwatch[] sinceReport;
 
   ReportedHeaps(ReplicaContext context) {
     self = context.getSelf();
+    toleratedFailures = context.getMembership().getToleratedFailures();
     heapBytes = new long[context.getReplicaCount()];
     Arrays.fill(heapBytes, ReportedMinimum.NOT_REPORTED);
     volumeBytes = heapBytes.clone();
@@ -63,6 +65,23 @@ public final class ReportedHeaps {
                 storedBytes);
     next = new Payload.MemoryBudget(next.replica(), next.stateBytes(), sessionBytes, diskBytes);
     return next.equals(current) ? null : next;
+  }
+
+  /**
+   * Returns the heap that sizes this replica's resident state: its own, or the largest that an
+   * election quorum has. A leader admits writes by its own loads, so it must not have far fewer than
+   * the followers that it needs. The {@code f} smallest heaps slow no other replica.
+   */
+  public long findPagingHeapBytes() {
+    long[] sizes = new long[heapBytes.length];
+    Arrays.setAll(
+        sizes,
+        replica ->
+            heapBytes[replica] == ReportedMinimum.NOT_REPORTED
+                ? ReportedMinimum.UNLIMITED
+                : getLimitingBytes(heapBytes, replica));
+    Arrays.sort(sizes);
+    return Math.min(heapBytes[self], sizes[toleratedFailures]);
   }
 
   private @Nullable ReportedMinimum findMinimum(long[] sizes) {
