@@ -10,3 +10,18 @@
 | A leader with a fast wall clock that accepts [129 excess announcements](independent-test-admin.md) evicts a pending one | No rule without a clock tells a past sale from a pending one | **Fixed.** The leader objects if the schedule could overflow with sales that are pending by the median wall clock. The objection is in the entry, so no replay changes. `AnnouncementDurabilityTest.leaderWithFastWallClockAcceptsNoSaleThatEvictsAPendingOne` |
 
 **Tests.** `ScheduledSaleTest.manySalesWithOneOpeningTimeAllOpenOnTime`: all 2,000 sales open within 50 ms, where 256 did. `FastLeadersTest.distantHandoffsDoNotDelayAnExpiry` is expected to fail.
+
+## Two attempts at the handoffs
+
+Both were built, and both end a hold early with correct clocks, so neither was kept. The table has a hold's lateness in simulated ms.
+
+| A successor | 12 handoffs between Tokyo and London | The hold begins after 18 handoffs, and the first leader then returns | Its test in `FastLeadersTest`, which passes today |
+|---|---|---|---|
+| Continues from the handoff entry, as today | 1,667 | 448 | |
+| Adds half its round trip to the predecessor | 406 | 385 | `handoffsAfterQueuesOnTheWayBackDoNotShortenHold` fails |
+| Regains by its own clock what was lost since it last led | 343 | **-161** | `returningLeaderDoesNotShortenHoldThatBeganInItsAbsence` fails |
+
+The half round trip looked safe for a long time. It passed the expected failure, the twelve cases of fast leaders, and three scripts with asymmetric links. In the one that was traced, `InheritedGain` discarded more than it had added.
+But a successor's samples begin after its predecessor's jump, so they do not show it. If a queue toward the leader drains just before each handoff, the round trip is long and neither direction is. Sixteen such handoffs gained 0.8 s, and nothing was discarded.
+
+A sound fix would log each jump, and let the holds that it can shorten wait that much longer. That needs a new field in the log, and was not built. So this part is open, not impossible.

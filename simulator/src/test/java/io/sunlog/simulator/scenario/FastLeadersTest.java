@@ -6,6 +6,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sunlog.core.model.request.Request.ExecuteChange;
+import io.sunlog.core.model.request.Request.MoveLeader;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,22 +64,45 @@ class FastLeadersTest extends Scenario {
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_FREE);
   }
 
-  /** A successor that added half a round trip would gain 100 ms at each handoff. */
+  /**
+   * A queue toward the leader drains just before each handoff. A successor that added half of its
+   * measured round trip would gain up to 100 ms each time.
+   */
   @Test
-  void handoffsOverAsymmetricLinksDoNotShortenHold() {
+  void handoffsAfterQueuesOnTheWayBackDoNotShortenHold() {
     startCluster();
     long endNanos = cluster.getNowNanos() + ofSeconds(TTL_SECONDS).toNanos();
     awaitOk(submitWrite(TOKYO_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, TTL_SECONDS)));
 
-    for (int handoff = 0; handoff < 12; handoff++) {
+    for (int handoff = 0; handoff < 16; handoff++) {
       int leader = handoff % 2 == 0 ? TOKYO_1 : TOKYO_2;
       int target = handoff % 2 == 0 ? TOKYO_2 : TOKYO_1;
+      ExecuteChange move = prepareChange(leader, new MoveLeader(target));
       network.delayOneWay(target, leader, ofMillis(200));
-      cluster.runFor(ofSeconds(1));
-      moveLeader(target);
-      network.healLink(target, leader);
-      cluster.runFor(ofSeconds(1));
+      cluster.runFor(ofMillis(2500));
+      network.delayOneWay(target, leader, Duration.ZERO);
+      cluster.runFor(ofMillis(150));
+      awaitOk(cluster.submitRequest(leader, move));
     }
+    cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).minusMillis(100));
+
+    assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);
+  }
+
+  /**
+   * A leader that regained the log time lost since its last leadership would end this hold early.
+   */
+  @Test
+  void returningLeaderDoesNotShortenHoldThatBeganInItsAbsence() {
+    startCluster();
+    for (int target : new int[] {LONDON_1, TOKYO_2, FRANKFURT_1, SEOUL, LONDON_2, VIRGINIA_1}) {
+      moveLeader(target);
+    }
+    long endNanos = cluster.getNowNanos() + ofSeconds(TTL_SECONDS).toNanos();
+    awaitOk(
+        submitWrite(VIRGINIA_1, InventoryRequests.createHold(EVENT_ID, "ann", SEAT, TTL_SECONDS)));
+
+    moveLeader(TOKYO_1);
     cluster.runFor(Duration.ofNanos(endNanos - cluster.getNowNanos()).minusMillis(100));
 
     assertThat(readSeat(TOKYO_1, SEAT)).isEqualTo(SEAT_STATE_HELD);

@@ -12,18 +12,17 @@ import io.sunlog.api.v1.UpdateEventRequest;
 import io.sunlog.api.v1.WriteEntry;
 import io.sunlog.controller.AdaptiveController;
 import io.sunlog.core.model.log.Payload;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.server.translation.FeedTranslator;
 import io.sunlog.simulator.cluster.InventoryRequests;
+import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import java.time.Duration;
-import io.sunlog.core.model.message.Message;
-import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
 
 /** The leader opens and closes sales at the times that their events name. */
 class ScheduledSaleTest extends Scenario {

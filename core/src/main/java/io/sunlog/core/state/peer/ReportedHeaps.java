@@ -69,8 +69,8 @@ public final class ReportedHeaps {
 
   /**
    * Returns the heap that sizes this replica's resident state: its own, or the largest that an
-   * election quorum has. A leader admits writes by its own loads, so it must not have far fewer than
-   * the followers that it needs. The {@code f} smallest heaps slow no other replica.
+   * election quorum has. A leader admits writes by its own loads, so it must not have far fewer
+   * than the followers that it needs. The {@code f} smallest heaps slow no other replica.
    */
   public long findPagingHeapBytes() {
     long[] sizes = new long[heapBytes.length];
