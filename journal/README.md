@@ -306,6 +306,7 @@ Bugs:
 - [HANG-190: a write that a group limits loaded all of the group's events](hang-190-group-loads-all-events.md)
 - [HANG-642: transactions in a group on disk stalled the protocol thread](hang-642-group-searches-stall-the-protocol.md)
 - [OTHER-643: many openings on disk stopped all expiries](other-643-openings-stop-expiries.md)
+- [OTHER-840: a waiting opening or expiry was appended several times](other-840-waiting-scheduled-command-appended-twice.md)
 - [HANG-364: a repair was saved only after a new entry](hang-364-repair-was-not-saved.md)
 - [HANG-365: a long load counts as a stalled disk](hang-365-load-counts-as-a-stall.md)
 - [HANG-370: at the working set's budget, `ListBuyerOrders` times out beside any writes](hang-370-query-loses-its-events.md)
@@ -314,6 +315,7 @@ Bugs:
 - [OTHER-385: the buyers' order index never shrank](other-385-order-index.md)
 - [One sum for the volume](volume-budget.md)
 - [HANG-706: on a small heap, a replica that fell behind stayed behind](hang-706-lagging-replica-stays-behind.md)
+- [HANG-820: followers with smaller heaps fell minutes behind a leader with a larger one](hang-820-followers-with-smaller-heaps-fall-behind.md)
 - [HANG-811: a reordered list of replicas was accepted](hang-811-reordered-replicas.md)
 
 ## Rollbacks, lost disks and identity
