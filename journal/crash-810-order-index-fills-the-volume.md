@@ -28,3 +28,4 @@ A replay past a damaged event adds 129 bytes to its margin for each write, as it
 ## Tests
 `PagedInventoryTest.repeatedIdsOfTheOrderIndexCountInTheDiskBudgetUntilARebuild` and `idsOfTheOrderIndexInMemoryTakeLittleOfTheDiskBudget`. Without the fix the first is never rejected, and the second stores 14.9 MB under a budget of 8 MiB.
 The tester's run on 256 MiB, which had stopped after 705,000 orders, was rejected after about 200,000 with 94 MiB in use.
+Its sales resumed about 230 s later, after two rebuilds, as the first does not remove the runs of the orders that arrive during it. They reached the budget again within a minute.
