@@ -12,6 +12,7 @@ import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Request;
+import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.tuning.TuningPolicy;
 import io.sunlog.simulator.cluster.Envelope;
 import io.sunlog.simulator.cluster.InventoryRequests;
@@ -132,6 +133,34 @@ class CombinedOutageTest extends LivenessScenario {
                 : envelope.message().getLane() != Lane.CONTROL);
 
     assertWritesResume(getReplicasExcept(TOKYO_1, TOKYO_2));
+  }
+
+  /**
+   * The follower refuses appends until it has applied its backlog, and a smaller quorum needs it.
+   */
+  @Test
+  @ExpectedToFail(value = "HANG-603", withExceptions = AssertionError.class)
+  void writesResumeAlthoughANeededFollowerHasAFullBacklogOfSlowLoads() {
+    builder
+        .setVolumeSizes(_ -> 1L << 40)
+        .setLimits(
+            new Limits.Builder().setMaxBatchBytes(1024).setMaxBacklogBytes(16 << 10).build());
+    startCluster();
+    for (int number = 0; number < EVENT_COUNT; number++) {
+      awaitOk(submitWrite(TOKYO_1, InventoryRequests.createEvent("event-" + number, 10)));
+    }
+    changeReplicationQuorum(7);
+    getReplica(SEOUL).slowDisk(ofMillis(300), ofMillis(300));
+    repeatAction(ofMillis(30), getReplica(SEOUL)::evictState);
+    for (int count = 0; count < 1000; count++) {
+      submitWrite(
+          TOKYO_1, InventoryRequests.createOrder("event-" + count % EVENT_COUNT, "ann", SEAT));
+      cluster.runFor(ofMillis(2));
+    }
+
+    applyToReplicas(SimulatedReplica::killProcess, VIRGINIA_1, VIRGINIA_2);
+
+    assertWritesResume(TOKYO_1);
   }
 
   /** Both have the longest log, so each leads once, and the seven then fetch their entries. */
