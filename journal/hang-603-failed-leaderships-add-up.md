@@ -41,4 +41,5 @@ Two of the slower runs are seed 602030143: 7.6 became 10.2 s, and 10.2 became 13
 | A leader whose empty appends arrive, but not its entries, cannot tell that from a slow link, and leads for 2 to 5 s. `writesResumeAfterARestartOfAllBesideTwoReplicasThatSendOnlyEmptyAppends` is expected to fail | |
 | Restarted voters wait for a delayed or crashing holder ([HANG-376](hang-376-restarted-voter-waits.md)) | 602030374, 602040350, 602040407, 604040688 |
 | After a late election, the leader's loads are slow, and it hands off only after 3 s | 604000519, 604020436 |
-| The profile's random controller sets `w` to 7 while a needed follower has a slow disk, and commits stop. Not traced further | 604000073; 602040695 was not read |
+| `w` is 7, and a needed follower with slow loads accepts no entry, as at a full backlog. A smaller quorum needs that follower too. `writesResumeAlthoughANeededFollowerHasAFullBacklogOfSlowLoads` is expected to fail, with a backlog limit of 16 KiB instead of the default. No fix was attempted: the follower would have to store entries that it does not keep in memory | 604000073 |
+| A replica with a slow uplink and flapping links wins twice, and commits slowly. Read only from its events, and not scripted | 602040695 |

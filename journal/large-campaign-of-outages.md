@@ -35,3 +35,8 @@ A new leader that gets heartbeat replies but no acknowledgement could step down 
 ## Scenarios with leases off
 
 Ten classes of elections, restarts and disk faults ran once with `-Dscenario.leases=off`: 172 cases passed. The 14 others, of five tests, expect a lease or an ordinary election, which the fast election then replaces.
+
+## A standard seed of 3eee700d
+
+One of 7,500 seeds of the standard profile failed, with `LIVENESS`. In seed 800006637 the winner of an election applied its backlog over 6 s late, appended nothing meanwhile, and did not hand off.
+That is [HANG-602's leader without clients](hang-602-leader-applies-late.md). With the fixes of HANG-602 and 603 switched on from its resumption phase, writes resume after 8.7 s instead of 10.7 s.
