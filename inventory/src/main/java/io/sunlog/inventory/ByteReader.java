@@ -49,6 +49,16 @@ final class ByteReader {
     return decoded;
   }
 
+  /** Reads the last field of a message, which is 0 if it is absent. */
+  long readTrailingNumber() {
+    if (position == bytes.length) {
+      return 0;
+    }
+    long number = readNumber();
+    Limits.checkRange("a trailing number", number, 1, Long.MAX_VALUE);
+    return number;
+  }
+
   long readNumber() {
     if (position < bytes.length && bytes[position] >= 0) {
       return bytes[position++];

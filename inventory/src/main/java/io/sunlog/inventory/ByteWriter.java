@@ -134,6 +134,11 @@ final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** Writes the last field of a message, unless {@code number} is 0. */
+  ByteWriter writeTrailingNumber(long number) {
+    return number == 0 ? this : writeNumber(number);
+  }
+
   byte[] toByteArray() {
     return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }

@@ -100,7 +100,7 @@ final class Event {
     onSale = definition.onSale();
     cancelled = definition.cancelled();
     times = definition.times();
-    settingsPart = createSettingsPart();
+    settingsPart = createSettingsPart(definition.creationIndex());
   }
 
   /** Adds the inverse of each later change to {@code log}, unless that is null. */
@@ -224,9 +224,13 @@ final class Event {
     orders.buildDeferredIndex(progress);
   }
 
-  private EventSettings createSettingsPart() {
+  private EventSettings createSettingsPart(long creationIndex) {
     return new EventSettings(
-        id, seats.getLayout().getPlan(), maxSeatsPerBuyer, onSale, cancelled, times);
+        id, seats.getLayout().getPlan(), maxSeatsPerBuyer, onSale, cancelled, times, creationIndex);
+  }
+
+  long getCreationIndex() {
+    return settingsPart.creationIndex();
   }
 
   String getId() {
@@ -306,7 +310,7 @@ final class Event {
     }
     onSale = newOnSale;
     times = new SaleTimes(SaleTimes.NO_TIME, times.closesAtMillis(), times.region(), times.group());
-    settingsPart = createSettingsPart();
+    settingsPart = createSettingsPart(getCreationIndex());
     return new Done();
   }
 
@@ -341,7 +345,7 @@ final class Event {
       return new Rejected(Rejection.MEMORY_BUDGET_EXCEEDED);
     }
     times = next;
-    settingsPart = createSettingsPart();
+    settingsPart = createSettingsPart(getCreationIndex());
     return new Done();
   }
 
@@ -360,7 +364,7 @@ final class Event {
     buildDeferredIndexes(() -> {});
     seats = seats.extendToLayout(layout);
     definitionBytes = MemoryModel.computeEventBytes(layout.getPlan());
-    settingsPart = createSettingsPart();
+    settingsPart = createSettingsPart(getCreationIndex());
   }
 
   Result setBlocked(SetBlocked command, boolean mayGrow) {

@@ -32,7 +32,8 @@ final class EventQueries {
       case GetEvent get ->
           get.withSections()
               ? summarizeEvent(event, seats.summarizeCategories(), seats.getSummaries())
-              : seats.countSeats(summarizeEvent(event, List.of(), List.of()));
+              : seats.countSeats(
+                  summarizeEvent(event, List.of(), List.of()), event.getCreationIndex());
       case GetReservation get -> getReservation(event.getTable(get.kind()), get);
       case ListReservations list -> listReservations(event.getTable(list.kind()), list);
       case Query.ListChannels _ -> ChannelRules.listChannels(seats);

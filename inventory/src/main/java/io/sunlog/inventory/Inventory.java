@@ -489,7 +489,8 @@ public final class Inventory implements StateMachine {
       long index, long timeMillis, @Nullable Event event, EventCommand command) {
     if (event == null) {
       return switch (command) {
-        case CreateEvent create -> createEvent(new EventSettings(create));
+        case CreateEvent create ->
+            createEvent(new EventSettings(create, enabledVersion < 4 ? 0 : index));
         case ExpireHolds _ -> new Expired(new long[0]);
         default -> new Rejected(Rejection.EVENT_NOT_FOUND);
       };

@@ -135,9 +135,17 @@ public sealed interface Result {
       List<SectionSummary> sections)
       implements Result {}
 
-  /** An event's totals. {@code settings} has no categories and no sections. */
+  /**
+   * An event's totals. {@code settings} has no categories and no sections. {@code creationIndex} is
+   * 0 if the event was created before inventory version 4.
+   */
   record EventCounts(
-      EventSummary settings, int seatCount, int heldCount, int soldCount, int blockedCount)
+      EventSummary settings,
+      int seatCount,
+      int heldCount,
+      int soldCount,
+      int blockedCount,
+      long creationIndex)
       implements Result {}
 
   /** A group's limit, and its events in ascending order. */

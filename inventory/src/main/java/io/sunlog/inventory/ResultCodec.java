@@ -151,7 +151,8 @@ public final class ResultCodec {
                   .writeNumber(counts.seatCount())
                   .writeNumber(counts.heldCount())
                   .writeNumber(counts.soldCount())
-                  .writeNumber(counts.blockedCount());
+                  .writeNumber(counts.blockedCount())
+                  .writeTrailingNumber(counts.creationIndex());
           case Released released -> writeReleased(ByteWriter.startMessage(RELEASED), released);
           case Refunded refunded ->
               ByteWriter.startMessage(REFUNDED)
@@ -247,7 +248,8 @@ public final class ResultCodec {
                   reader.readInt(),
                   reader.readInt(),
                   reader.readInt(),
-                  reader.readInt());
+                  reader.readInt(),
+                  reader.readTrailingNumber());
           case EVENT_PAGE ->
               new EventPage(
                   reader.readList(

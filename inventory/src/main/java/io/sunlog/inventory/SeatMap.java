@@ -422,9 +422,14 @@ final class SeatMap extends SeatSearch {
   }
 
   /** Adds the totals to {@code settings}. */
-  Result.EventCounts countSeats(Result.EventSummary settings) {
+  Result.EventCounts countSeats(Result.EventSummary settings, long creationIndex) {
     return new Result.EventCounts(
-        settings, getSeatCount(), heldCount, soldCount, blocked == null ? 0 : blocked.getCount());
+        settings,
+        getSeatCount(),
+        heldCount,
+        soldCount,
+        blocked == null ? 0 : blocked.getCount(),
+        creationIndex);
   }
 
   /** Returns the numbers of all, held, sold and blocked seats. */

@@ -17,9 +17,12 @@ enum SnapshotPart {
   HOLD_PAGE,
   ORDER_PAGE,
   BLOCKED_SEATS,
-  /** Replaces {@link #EVENT} for an event that has categories or rows, or is cancelled. */
+  /**
+   * Replaces {@link #EVENT} for an event that has categories or rows, is cancelled, or has a
+   * creation index, which is the last field.
+   */
   EXTENDED_EVENT,
-  /** An {@link #EXTENDED_EVENT} that is followed by {@link SaleTimes}. */
+  /** An {@link #EXTENDED_EVENT} with {@link SaleTimes} before the creation index. */
   SCHEDULED_EVENT,
   CHANNELS,
   ACCESS_CODE_PAGE,

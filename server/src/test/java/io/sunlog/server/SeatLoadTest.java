@@ -250,7 +250,7 @@ class SeatLoadTest {
     if (!(query instanceof Query.GetSeatRange range)) {
       var settings =
           new Result.EventSummary("gala", true, false, 0, SaleTimes.NONE, List.of(), List.of());
-      return new Result.EventCounts(settings, seatCount, 0, 0, 0);
+      return new Result.EventCounts(settings, seatCount, 0, 0, 0, 0);
     }
     int count = Math.min(range.count(), seatCount - range.from());
     return count <= 0

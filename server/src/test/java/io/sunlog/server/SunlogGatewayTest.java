@@ -14,6 +14,7 @@ import io.sunlog.api.v1.Response;
 import io.sunlog.api.v1.SeatUpdate;
 import io.sunlog.api.v1.Section;
 import io.sunlog.api.v1.StreamResult;
+import io.sunlog.api.v1.StreamSeatsRequest;
 import io.sunlog.client.ChangeFeed;
 import io.sunlog.client.ClientOptions;
 import io.sunlog.client.Inventory;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses whole clusters in this process through their gateways. */
 @Timeout(120)
@@ -49,6 +51,7 @@ class SunlogGatewayTest {
   private final List<String> replicaAddresses = new ArrayList<>();
   private final List<SunlogGateway> gateways = new ArrayList<>();
   private final List<GatewayConfiguration> configurations = new ArrayList<>();
+  private final List<ServerConfiguration> replicaConfigurations = new ArrayList<>();
   private final List<String> replicaIds = new ArrayList<>();
   @TempDir Path directory;
 
@@ -57,6 +60,7 @@ class SunlogGatewayTest {
     final CompletableFuture<Response> end = new CompletableFuture<>();
     final AtomicInteger updateCount = new AtomicInteger();
     final AtomicInteger interruptionCount = new AtomicInteger();
+    volatile String resumeToken = "";
 
     @Override
     public void onInterruption(Response cause) {
@@ -65,6 +69,7 @@ class SunlogGatewayTest {
 
     @Override
     public void onUpdate(long index, SeatUpdate update) {
+      resumeToken = update.getResumeToken();
       updateCount.incrementAndGet();
       seats.applyUpdate(update);
     }
@@ -72,6 +77,10 @@ class SunlogGatewayTest {
     @Override
     public void onEnd(Response cause) {
       end.complete(cause);
+    }
+
+    boolean hasResponse() {
+      return end.isDone() || updateCount.get() > 0;
     }
 
     void waitForStates(String expected) {
@@ -319,6 +328,72 @@ class SunlogGatewayTest {
     assertThat(watcher.interruptionCount).hasValue(0);
   }
 
+  /** WRONG-330: the gateway's upstream stream misses the deletion, and resumes after it. */
+  @Test
+  void watcherGetsTheEndOfAnEventThatWasCreatedAgainDuringAnUpstreamReconnection()
+      throws Exception {
+    startCluster(1, 0);
+    SunlogClient direct = SunlogClient.connect(replicaAddresses.getFirst());
+    resources.push(direct);
+    TcpForwarder link = new TcpForwarder(replicaConfigurations.getFirst().grpcAddress());
+    resources.push(link);
+    startGateway(List.of(Addresses.formatAddress(link.getAddress())));
+    createEvent(direct.getInventory(), "gala");
+    direct.getInventory().createOrder(createOrder(1)).getValueOrThrow();
+    Watcher watcher = startWatcher(connectClient(Transport.STREAM));
+    watcher.waitForStates("fsff");
+
+    link.setCut(true);
+    direct.getInventory().forceDeleteEvent("gala").getValueOrThrow();
+    createEvent(direct.getInventory(), "gala");
+    // The replica has published the deletion once it has admitted a later watcher.
+    startWatcher(direct).waitForStates("ffff");
+    link.setCut(false);
+
+    // On a busy host the gateway's barrier can time out first, which also ends the connection.
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> watcher.end.isDone() || watcher.seats.getStates().equals("ffff"));
+    if (watcher.interruptionCount.get() == 0) {
+      assertThat(watcher.seats.getStates()).isEqualTo("fsff");
+      assertThat(watcher.end.get().getReason()).isEqualTo("event_not_found");
+    }
+    startWatcher(connectClient(Transport.STREAM)).waitForStates("ffff");
+  }
+
+  /** WRONG-330. The replica has followed no event since before the deletion. */
+  @Test
+  void streamThatResumesOnAReplicaEndsOnlyIfItsEventWasDeleted() throws Exception {
+    startCluster(1, 0);
+    SunlogClient direct = SunlogClient.connect(replicaAddresses.getFirst());
+    resources.push(direct);
+    String deletedToken = recreateEvent(direct);
+
+    Watcher resumed = resumeWatcher(direct, deletedToken);
+
+    await().atMost(Duration.ofSeconds(30)).until(resumed::hasResponse);
+    assertThat(resumed.updateCount).hasValue(0);
+    assertThat(resumed.end.get().getReason()).isEqualTo("event_not_found");
+    Watcher current = startWatcher(direct);
+    current.waitForStates("ffff");
+    Watcher resumedAgain = resumeWatcher(direct, current.resumeToken);
+    await().atMost(Duration.ofSeconds(30)).until(resumedAgain::hasResponse);
+    assertThat(resumedAgain.end).isNotDone();
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-330", withExceptions = AssertionError.class)
+  void streamThatResumesOnAGatewayEndsIfItsEventWasDeleted() throws Exception {
+    startCluster(1, 1);
+    SunlogClient direct = SunlogClient.connect(replicaAddresses.getFirst());
+    resources.push(direct);
+
+    Watcher resumed = resumeWatcher(connectClient(Transport.STREAM), recreateEvent(direct));
+
+    await().atMost(Duration.ofSeconds(30)).until(resumed::hasResponse);
+    assertThat(resumed.end).isDone();
+  }
+
   @Test
   void refusesAnUpstreamTokenWithoutSecurity() throws IOException {
     Path file =
@@ -340,26 +415,50 @@ class SunlogGatewayTest {
     for (ServerConfiguration replica : TestConfigurations.createCluster(directory, replicaCount)) {
       servers.add(SunlogServer.start(replica));
       resources.push(servers.getLast());
+      replicaConfigurations.add(replica);
       replicaIds.add(replica.node().getReplicaId());
       replicaAddresses.add(Addresses.formatAddress(replica.grpcAddress()));
     }
     for (int index = 0; index < gatewayCount; index++) {
-      List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(2);
-      configurations.add(
-          new GatewayConfiguration(
-              "test",
-              "gateway-" + index,
-              addresses.get(0),
-              addresses.get(1),
-              ClientSecurity.NONE,
-              replicaAddresses,
-              null));
-      gateways.add(new SunlogGateway(configurations.getLast()));
-      resources.push(gateways.getLast());
-      try (RawHttpClient http = new RawHttpClient(addresses.get(1))) {
-        await().atMost(Duration.ofSeconds(60)).until(() -> http.sendGet("/readyz").status() == 200);
-      }
+      startGateway(replicaAddresses);
     }
+  }
+
+  private void startGateway(List<String> upstreamAddresses) throws IOException {
+    List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(2);
+    configurations.add(
+        new GatewayConfiguration(
+            "test",
+            "gateway-" + gateways.size(),
+            addresses.get(0),
+            addresses.get(1),
+            ClientSecurity.NONE,
+            upstreamAddresses,
+            null));
+    gateways.add(new SunlogGateway(configurations.getLast()));
+    resources.push(gateways.getLast());
+    try (RawHttpClient http = new RawHttpClient(addresses.get(1))) {
+      await().atMost(Duration.ofSeconds(60)).until(() -> http.sendGet("/readyz").status() == 200);
+    }
+  }
+
+  /** Creates, deletes and creates the event, and returns a resume token of the deleted one. */
+  private static String recreateEvent(SunlogClient client) {
+    createEvent(client.getInventory(), "gala");
+    Watcher watcher = new Watcher();
+    try (SeatStream _ = client.openSeatStream("gala", watcher)) {
+      watcher.waitForStates("ffff");
+    }
+    client.getInventory().forceDeleteEvent("gala").getValueOrThrow();
+    createEvent(client.getInventory(), "gala");
+    return watcher.resumeToken;
+  }
+
+  private Watcher resumeWatcher(SunlogClient client, String resumeToken) {
+    Watcher watcher = new Watcher();
+    var request = StreamSeatsRequest.newBuilder().setEventId("gala").setResumeToken(resumeToken);
+    resources.push(client.openSeatStream(request.build(), watcher));
+    return watcher;
   }
 
   private SunlogClient connectClient(Transport transport) {

@@ -10,6 +10,8 @@ import io.sunlog.inventory.Command;
 import io.sunlog.inventory.Limits;
 import io.sunlog.inventory.Query;
 import io.sunlog.inventory.QueryCodec;
+import io.sunlog.inventory.Result;
+import io.sunlog.inventory.ResultCodec;
 import io.sunlog.node.SunlogNode;
 import io.sunlog.server.stream.StreamHub;
 import io.sunlog.server.translation.FeedTranslator;
@@ -61,15 +63,24 @@ final class SeatLoader implements AutoCloseable {
    *
    * @param seatCount if more than the length of {@code states}, the event is larger than expected
    *     and must be read again
+   * @param creationIndex that of an event with this id during the read, or 0 if it is unknown
    * @param failure if not null, the other components have no meaning
    */
   @SuppressWarnings("ArrayRecordComponent") // The one receiver takes the array.
   record Ranges(
-      byte[] states, int seatCount, long minIndex, long maxIndex, @Nullable Response failure) {
+      byte[] states,
+      int seatCount,
+      long minIndex,
+      long maxIndex,
+      long creationIndex,
+      @Nullable Response failure) {
     static Ranges createFailure(Response failure) {
-      return new Ranges(new byte[0], 0, 0, 0, failure);
+      return new Ranges(new byte[0], 0, 0, 0, 0, failure);
     }
   }
+
+  /** {@code creationIndex} is 0 unless the result has it. {@code response} never does. */
+  private record Answer(Response response, long creationIndex) {}
 
   SeatLoader(SunlogNode node, RequestTranslator requests) {
     this.node = node;
@@ -82,7 +93,7 @@ final class SeatLoader implements AutoCloseable {
    */
   CompletableFuture<Ranges> readRanges(String eventId, int expectedSeatCount) {
     int readSeatCount = expectedSeatCount + expectedSeatCount / GROWTH_DIVISOR + 1;
-    List<CompletableFuture<Response>> reads = new ArrayList<>();
+    List<CompletableFuture<Answer>> reads = new ArrayList<>();
     reads.add(submitQuery(new Query.GetEvent(eventId, /* withSections= */ false), 0));
     for (int from = 0; from < readSeatCount; from += Limits.MAX_RANGE_SEATS) {
       int count = Math.min(Limits.MAX_RANGE_SEATS, readSeatCount - from);
@@ -146,7 +157,7 @@ final class SeatLoader implements AutoCloseable {
   }
 
   /** Retries a refusal, because a failure ends all streams of the event. */
-  private CompletableFuture<Response> submitQuery(Query query, int refusalCount) {
+  private CompletableFuture<Answer> submitQuery(Query query, int refusalCount) {
     var read = new Request.Read(QueryCodec.encodeQuery(query));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     Executor executor =
@@ -158,17 +169,25 @@ final class SeatLoader implements AutoCloseable {
     return outcome.thenComposeAsync(
         result -> {
           Response response = requests.translateOutcome(read, result).build();
+          long creationIndex =
+              response.hasEvent()
+                      && result instanceof Outcome.Answered answered
+                      && ResultCodec.decodeResult(answered.result())
+                          instanceof Result.EventCounts counts
+                  ? counts.creationIndex()
+                  : 0;
           return response.getReason().equals(Responses.OVERLOADED) && refusalCount < MAX_RETRY_COUNT
               ? submitQuery(query, refusalCount + 1)
-              : CompletableFuture.completedFuture(response);
+              : CompletableFuture.completedFuture(new Answer(response, creationIndex));
         });
   }
 
   /** {@code reads} has the event's counts, and then the ranges of {@code readSeatCount} seats. */
-  private static Ranges joinRanges(List<Response> reads, int readSeatCount) {
+  private static Ranges joinRanges(List<Answer> reads, int readSeatCount) {
     ByteString states = ByteString.EMPTY;
     LongSummaryStatistics indexes = new LongSummaryStatistics();
-    for (Response range : reads.subList(1, reads.size())) {
+    for (Answer answer : reads.subList(1, reads.size())) {
+      Response range = answer.response();
       // A range of an absent event, or beyond the last seat, is rejected and has no states.
       if (!range.hasSeatRange()
           && range.getOutcome() != io.sunlog.api.v1.Outcome.OUTCOME_REJECTED) {
@@ -183,7 +202,7 @@ final class SeatLoader implements AutoCloseable {
     }
     boolean complete = states.size() < readSeatCount;
     // The counts need inventory version 3, which a starting replica may not know to be enabled.
-    Response counts = reads.getFirst();
+    Response counts = reads.getFirst().response();
     int estimate =
         counts.hasEvent()
             ? counts.getEvent().getSeats()
@@ -202,6 +221,7 @@ final class SeatLoader implements AutoCloseable {
         seatCount,
         indexes.getMin(),
         indexes.getMax(),
+        reads.getFirst().creationIndex(),
         null);
   }
 }

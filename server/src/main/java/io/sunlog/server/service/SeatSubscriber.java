@@ -134,6 +134,9 @@ final class SeatSubscriber implements FeedTail.Subscriber {
         changes.addAll(0, earlierChanges.join().orElseThrow());
         baseIndex = resumeIndex;
       }
+      if (ranges.creationIndex() > 0 && ranges.creationIndex() <= index) {
+        listener.recordDeletion(ranges.creationIndex() - 1);
+      }
       listener.replaceStates(new ResumeToken(index, logTag), ranges.states(), baseIndex, changes);
       pendingRead = null;
       resumeIndex = 0;

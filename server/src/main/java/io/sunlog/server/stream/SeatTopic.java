@@ -100,7 +100,11 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
       return;
     }
     // The indexes can fall when a restore has replaced a gateway's upstream log.
-    absentIndex = newStates.length == 0 ? token.index() : Math.min(absentIndex, token.index());
+    if (newStates.length == 0) {
+      absentIndex = token.index();
+    } else if (absentIndex > token.index()) {
+      absentIndex = 0;
+    }
     states = newStates;
     position = token;
     pendingChanges.clear();
@@ -118,7 +122,7 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
 
   @Override
   public synchronized void recordDeletion(long index) {
-    absentIndex = index;
+    absentIndex = Math.max(absentIndex, index);
   }
 
   @Override

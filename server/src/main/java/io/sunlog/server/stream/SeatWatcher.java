@@ -46,7 +46,7 @@ final class SeatWatcher extends Follower {
       endAsAbsent(view.position().index());
       return 0;
     }
-    if (resumeToken == null && index < view.absentIndex()) {
+    if (getStreamIndex(view) < view.absentIndex()) {
       // The client's event is deleted, even if the view has a new one with its id.
       endAsAbsent(view.absentIndex());
       return 0;
@@ -67,6 +67,16 @@ final class SeatWatcher extends Follower {
       sentNanos = System.nanoTime();
     }
     return sentBytes;
+  }
+
+  /** Returns the client's last index from a stream of this log, or else {@link Long#MAX_VALUE}. */
+  private long getStreamIndex(SeatTopic.View view) {
+    if (resumeToken == null) {
+      return index;
+    }
+    return resumeToken.logTag().equals(view.position().logTag())
+        ? resumeToken.index()
+        : Long.MAX_VALUE;
   }
 
   /** A gateway's topic reaches its barriers late and irregularly, with its upstream's updates. */

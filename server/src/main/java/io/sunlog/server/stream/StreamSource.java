@@ -82,7 +82,7 @@ public interface StreamSource {
      */
     void applyChanges(List<SeatChange> changes, long index);
 
-    /** Notes the event's deletion at {@code index}, before the states that follow it. */
+    /** Notes that the event was absent at {@code index}, before the states that follow it. */
     void recordDeletion(long index);
   }
 
