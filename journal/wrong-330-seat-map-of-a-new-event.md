@@ -22,3 +22,25 @@ A topic remembers the index of the last deletion, and ends each stream that has 
 **Cost.** One read of the sections for each snapshot. A stream that keeps up has a snapshot only at its start.
 
 **Tests.** `SeatMapPageTest.showsTheSectionsOfAnEventThatWasCreatedAgain` and `showsAGrowingAgeAfterItHasBeenLive`; `SeatStreamTest.streamEndsAtADeletionAlthoughTheEventIsCreatedAgain`.
+
+## A stream that resumes after the deletion
+
+A [review](review-of-the-bug-round.md) found a sentence of the manual in place of the rest of the fix. Staged with a cut link between a gateway and its replica, the gateway's watcher got the new event's snapshot on an unbroken connection.
+The replica exempted every resumed stream from its check, and a gateway's upstream is one. A gateway also resumes it without any fault, to confirm the state for a new watcher.
+
+**Fix.** From inventory version 4 on, an event stores the index of its creation, which the result of its totals carries to the stream's topic. A stream that resumes from before that index ends with `event_not_found`, and a gateway passes that on.
+The option above that was rejected for its format costs less now, as version 4 is unreleased and the token stays as it is. A token without this log's tag ends no stream, as its index may be of another log.
+
+| Option | Result |
+|---|---|
+| Only drop the exemption | Covers a topic that saw the deletion, but not the replica of a failover |
+| Scan the feed for a deletion | A replica stops at 100,000 entries, which are two seconds of a sale |
+| The gateway ends its streams at every upstream snapshot after a resumption | All its watchers would reconnect under load, and the clients would hide that `end` |
+| A digest of the creation in the token's tag | The totals and the ranges are separate reads, so a tag could be of the wrong event, and end a valid stream |
+| A field with that index in `SeatUpdate` | The fix for the case below. Not built: it changes the public API |
+
+**Cost.** Up to 8 bytes in the snapshot and 16 of heap for each event.
+
+**Still open.** A gateway learns of a deletion only from its upstream's `end`. If it did not follow the event then, a client that resumes on it gets the new event's snapshot. So does one on a replica, if the new event predates version 4 and the replica's topic did not see the deletion.
+
+**Tests.** `SunlogGatewayTest.watcherGetsTheEndOfAnEventThatWasCreatedAgainDuringAnUpstreamReconnection` and `streamThatResumesOnAReplicaEndsOnlyIfItsEventWasDeleted` failed before. `streamThatResumesOnAGatewayEndsIfItsEventWasDeleted` is expected to fail.
