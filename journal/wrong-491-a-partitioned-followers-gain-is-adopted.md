@@ -17,7 +17,7 @@
 No follower's own time counts alone any more, so `boundLogTime` is gone. A replica keeps the latest log time that a leader's heartbeat reported for its last entry, and a leader its own confirmed time.
 It forwards that in `LeaderLogTime`, when a peer without a leader and with the same last entry answers its heartbeat. The follower's clock is no part of that value, so its rate does not matter.
 
-The same mistake was in two more places. An online backup and a recovery's first entry took the highest log time, which keeps a gain that the peers have disproved. Both now take the corrected one, as an election already did. Only the backup has a test.
+The same mistake was in two more places. An online backup and a recovery's first entry took the highest log time, which keeps a gain that the peers have disproved. Both now take the corrected one, as an election already did.
 
 ## Options
 
@@ -38,3 +38,5 @@ During a rolling upgrade, a single follower of 0.1.0 gives a restarted replica n
 **A gain.** The old rule worked only for 1 s after the leader's last message, as a reply reports no longer silence. The leader's time has no such limit, so after a longer outage a hold no longer regains the idle time before it.
 
 **Tests.** In `LogTimeTest`, these failed before: `fastFollowerThatReturnsFromAPartitionShortensNoHold`, `leadersLogTimeSurvivesALongOutageOnOneFollower` and `backupOfAFastFollowerOmitsItsGainInAPartition`. Each has a planted bug.
+
+The recovery got its test later: `recoveryFromAFastFollowerOmitsItsGainInAPartition`. The fix held. Two first versions passed without it too: after partitions of 25 and 100 s the highest time happened to have no gain, and the log time after a recovery does not show its entry's.

@@ -11,8 +11,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.api.v1.Request;
+import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
+import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -142,6 +144,30 @@ class LogTimeTest extends Scenario {
 
     assertThat(getReplica(GATEWAY).captureLogTimeMillis())
         .isLessThan(getReplica(LEADER).captureLogTimeMillis() + 500);
+  }
+
+  @Test
+  void recoveryFromAFastFollowerOmitsItsGainInAPartition() {
+    cluster.runFor(ofSeconds(1));
+    isolateReplica(GATEWAY);
+    accelerateClocks(10, GATEWAY);
+    cluster.runFor(ofSeconds(20));
+    stopLoad();
+    network.releaseAllRules();
+    cluster.runFor(ofMillis(300));
+    long offsetMillis = getReplica(LEADER).captureLogTimeMillis() - getNowMillis();
+    applyToReplicas(SimulatedReplica::wipeDisk, LEADER, SUCCESSOR);
+    applyToReplicas(SimulatedReplica::startProcess, LEADER, SUCCESSOR);
+    cluster.runFor(ofSeconds(1));
+    long recoveryMillis = getNowMillis() + offsetMillis;
+
+    awaitOk(cluster.submitRequest(GATEWAY, prepareRecovery(GATEWAY, new Recover(true))));
+
+    assertThat(cluster.getAppliedEntries())
+        .map(AppliedEntry::entry)
+        .filteredOn(entry -> entry.decodePayload() instanceof Payload.Recovery)
+        .singleElement()
+        .matches(entry -> entry.getLogTimeMillis() < recoveryMillis + 400, "has no gain");
   }
 
   @Test
@@ -398,6 +424,10 @@ class LogTimeTest extends Scenario {
     getReplica(SUCCESSOR).restartProcess();
     cluster.runFor(ofSeconds(1));
     failOverToSuccessor();
+  }
+
+  private long getNowMillis() {
+    return ofNanos(cluster.getNowNanos()).toMillis();
   }
 
   private void isolateReplica(int replica) {
