@@ -30,4 +30,22 @@ Two cases are not covered. `recover` beside three replaced processes that still 
 Two further tests there cover the unverified restart and the recovery. The models `grant-new-*` have the replacement and each missing rule.
 
 A [review](review-of-the-bug-round.md) gave the two uncovered cases a known issue. `WitnessFailureTest.currentVolumeCloneOfAnUnreachableWitnessEndsNoGrant` is expected to fail: the sale succeeds beside the open grant.
-To the other six, that run equals `lossOfAllWitnessesStopsOnlyWritesToTheirEventsUntilOneReturns`, in which it must. The recovery's case has no test.
+To the other six, that run equals `lossOfAllWitnessesStopsOnlyWritesToTheirEventsUntilOneReturns`, in which it must.
+
+## Are the two cases without a fix?
+
+The recovery's case was staged as two runs with one seed, as a simulated replica has one process. In one the replacements recover and sell a seat. In the other the old witnesses run on, and answered a read of that seat after the sale's time. Nothing ended that, however long the partition lasted.
+
+**Without a clock, yes.** The old witnesses receive nothing from the other side, so only time can change their answer. To the other side the run equals one in which they have ended, and there a restart or a recovery must end the grant, or its events are never written again.
+
+**With a clock, mostly not.** "No fix" had been too quick: a witness may release at any time, so a timeout adds no assumption to the reads' safety.
+
+| Option | Result |
+|---|---|
+| **A witness releases its grants after 10 s without a leader's message** | Chosen. One more condition of an existing release. The stale reads now need a clone or a recovery within 10 s of the witnesses' last message from a leader, or a pause of their machines |
+| 3 s | It would also end regional reads during a slow election of a healthy cluster. By 10 s that election has ended the grant anyway |
+| A later start's release and a recovery also wait for those 10 s | Not built. It closes the first 10 s only if no clock pauses, and the leader cannot know when a one-way link last delivered its message. It also delays every return of one of three failed witnesses, which `restartedWitnessEndsGrantAlthoughTooFewPeersVerifyItsDisk` limits to 3 s |
+
+**Cost.** Three witnesses that are cut off together answer their region's reads for 10 s, instead of throughout the partition.
+
+**Tests.** `WitnessFailureTest.laterRecoveryBesideRunningWitnessesCausesNoStaleRead` failed before the change. `immediateRecoveryBesideRunningWitnessesCausesNoStaleRead` is expected to fail.

@@ -18,6 +18,7 @@ import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedReplica;
 import io.sunlog.simulator.disk.MemoryFileSystem;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -178,6 +179,43 @@ class WitnessFailureTest extends GrantScenario {
     cluster.runFor(ofSeconds(6));
 
     assertThat(sale.isOk()).as("the sale beside the open grant").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "WRONG-322", withExceptions = AssertionError.class)
+  void immediateRecoveryBesideRunningWitnessesCausesNoStaleRead() {
+    assertNoStaleReadAfterRecovery(ofSeconds(1));
+  }
+
+  @Test
+  void laterRecoveryBesideRunningWitnessesCausesNoStaleRead() {
+    assertNoStaleReadAfterRecovery(ofSeconds(10));
+  }
+
+  /**
+   * A simulated replica has one process. So the first run has the replacements and the sale, and a
+   * second one with the same seed has the old witnesses, which get no message from that side.
+   */
+  private void assertNoStaleReadAfterRecovery(Duration replacementDelay) {
+    startClusterWithGrant();
+    network.isolateReplicas(HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    cluster.runFor(replacementDelay);
+    applyToReplicas(SimulatedReplica::losePower, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    applyToReplicas(SimulatedReplica::wipeDisk, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    network.healAllLinks();
+    applyToReplicas(SimulatedReplica::startProcess, HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    getReplica(TOKYO_1).restartProcess();
+    cluster.runFor(ofSeconds(3));
+    awaitOk(cluster.submitRequest(TOKYO_1, prepareRecovery(TOKYO_1, new Recover(true))));
+    session = cluster.awaitSession(TOKYO_1);
+    sellSeat(TOKYO_1, SEAT);
+    long saleNanos = cluster.getNowNanos();
+
+    startClusterWithGrant();
+    network.isolateReplicas(HOLDER, NEIGHBOR, DISTANT_WITNESS);
+    cluster.runFor(Duration.ofNanos(saleNanos - cluster.getNowNanos()));
+
+    assertNoReadIsAnswered(HOLDER, NEIGHBOR);
   }
 
   @Test

@@ -28,6 +28,12 @@ public final class GrantWitness {
   /** Only a replica that lags by several generations of grants has more. It then releases none. */
   private static final int MAX_RELEASE_COUNT = 4 * Grant.MAX_OPEN_COUNT;
 
+  /**
+   * Witnesses that have heard no leader for this long may have been replaced. It is the promised
+   * bound of an election, which ends their grants too.
+   */
+  private static final long LEADERLESS_TIMEOUT_NANOS = 10_000_000_000L;
+
   private final ReplicaContext context;
   private final LocalState local;
   private final Recovery recovery;
@@ -103,11 +109,12 @@ public final class GrantWitness {
     context.sendMessage(leader, new Message.Release(request.term(), indexes));
   }
 
-  /** Releases the grants that can serve no read, so that the leader replaces them. */
+  /** Releases the grants that can or should serve no read, so that the leader replaces them. */
   public void advanceTime() {
     if (sinceAnnouncement.hasElapsed(Timeouts.HEARTBEAT_INTERVAL_NANOS)) {
       releases.removeIf(this::hasEnded);
-      releaseGrantsIf(grant -> !recovery.isVoter() || lacksPartner(grant));
+      boolean leaderless = local.terms().isLeaderSilentFor(LEADERLESS_TIMEOUT_NANOS);
+      releaseGrantsIf(grant -> leaderless || !recovery.isVoter() || lacksPartner(grant));
       announceReleases();
     }
   }
