@@ -26,3 +26,20 @@ A replica now paces its waiting writes after an outage of over 2 s, which could 
 | CPU s per million operations | 74.8; 86.7; 76.1 | 76.1; 73.8; 76.5 |
 
 The commits do not differ by more than the runs do. But both are clearly worse than the published 6.3 s without an unknown outcome, so that result needs spare cores.
+
+## An attempt: less profiling
+
+The largest part is the profiled code of C1, [without which](restart-under-load.md#tried-and-rejected) writes resumed 2 s earlier. The attempt keeps C2, but drops the counters of branches, casts and arguments' types: `-XX:-C1ProfileBranches -XX:-C1ProfileCheckcasts -XX:TypeProfileLevel=0`.
+These are single runs of `restart-at-peak.yaml` with a generator's heap of 10 GiB, on 3eee700d with HANG-706's second fix. All were linearizable, and steal was below 0.5%.
+
+| Cores | Options | Write outage, s | Unknown outcomes | The median is below 100 ms from, s after the kill | CPU s per million operations |
+|---|---|---|---|---|---|
+| 32 | Unchanged | 4.3 | 0 | 9 | 64.1 |
+| 32 | Less profiling | 4.5 | 0 | 10 | 73.3 |
+| 18 | Unchanged | 8.9 | 300,005 | Over 25 | 65.1 |
+| 18 | Less profiling | 9.0 | 452,296 | Over 25 | 66.8 |
+
+**It gains nothing, and is not in the product.** So those counters are not the cost. Presumably it is the counters of calls and loops, which trigger C2, and C2's own time.
+
+The first row meets the target of 5 s, as did the first restarts of three runs at 450,000 a second on this machine, with about 3.9 to 4.5 s. So the test for 5 s is no longer expected to fail, although a slower host will miss it.
+`PeakLoadTest.test_writes_resume_after_a_restart_of_all_replicas_on_18_cores` is, for the unknown outcomes of the third row. Neither test was itself run.

@@ -22,4 +22,18 @@ Those runs had a second change, which is reverted: seat updates waited from five
 **Cost.** With TLS, the watchers' delay p99 was 1.9 s against 1.6 s, in one pair. A gateway with too many watchers for its share now leaves them waiting, and after 6 s of silence they reconnect. Streams of the change feed have the same share.
 
 **Tests.** `FollowerGroupTest.followersTakeOnlyAShareOfTheTimeBesideRequestsAndAreAllServed` and `StreamHubTest.smallUpdatesContinueWhileOtherConnectionsHoldMostOfTheMemory`.
-`PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is no longer expected to fail: its command had no unknown outcome on 32 cores. The overload's misses were single runs of `tools/overload.sh`, and have no test.
+`PeakLoadTest.test_100_000_watchers_cause_no_unknown_outcome` is no longer expected to fail: its command had no unknown outcome on 32 cores.
+
+## The overload, repeated
+Six runs of `tools/overload.sh`, three at a time on 8 cores each of an otherwise idle machine of 32. All were linearizable, and had no election. The capacity is the best step's answers.
+
+| Code and load | Capacity a second | Offered, times that | Goodput | The p99 is below 400 ms after, s | Handoffs |
+|---|---|---|---|---|---|
+| 3eee700d, as the script has it | 88,000 | 5.4 | 84% | 1 | 2 |
+| | 128,000 | 3.7 | 89% | **6**, and normal after 8 | 6 |
+| | 122,000 | 3.9 | **69%** | 3 | 10 |
+| With HANG-706's second fix, and `--rate-scale 0.7` | At least 119,000 | At most 2.8 | 109%; 111%; 134% | 0; 1; 1 | 4; 6; 6 |
+
+So both misses recur, here at nearly four times the capacity. In the last row every step was answered in full, so its goodputs are upper bounds. The run with the lowest goodput had the most handoffs, which fits [the suspicion](overload-goodput.md#result) that the load moves between regions. That was not traced, and no fix was attempted.
+
+`PeakLoadTest.test_overload_keeps_the_goodput_and_ends_within_3_s` makes three runs, and is expected to fail. It can pass by chance. Its assertions were checked on these six runs' figures, but the test itself was not run.

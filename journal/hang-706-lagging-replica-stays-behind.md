@@ -104,10 +104,12 @@ Runs of `restart-on-small-heaps.yaml` on 32 cores, with 3eee700d as *before*. Al
 |---|---|---|---|---|---|---|
 | Idle | Before | 110,345 | 15.6 | 5.4 | 0.5 | 424 |
 | Idle | **After** | **449,847** | 3.2 | 5.6 | 1.9 | 442 |
+| Idle, confined to 24 cores | Before | 67,338 | 17.2 | 6.6 | 2.4 | 402 |
+| Idle, confined to 24 cores | **After** | **378,874** | 9.4 | 7.5 | 44 | 494 |
 | Other clusters on about 10 cores | Before | 80,333 | 18.3 | 8.2 | 4 | 388 |
 | The same, and at times a history's check on 5 more | After | 185,232; 145,662 | 20.4; 20.2 | 22; 27 | 43; 68 | 460; 490 |
 
-On the shared machine, 450,000 was too much already before the kill: *after* answered 195,000 and 249,000 there, and *before* 411,000. The other load differed between those runs, so they compare badly.
+On the shared machine, 450,000 was too much already before the kill: *after* answered 195,000 and 249,000 there, and *before* 411,000. The other load differed between those runs, so they compare badly. The pair on 24 cores was run to check that, and both answered the whole load before the kill.
 
 `long-sale-on-small-heaps.yaml` continues the same load to 166 s, with a second restart of all and a kill of the leader. Its one run, on the idle machine, had 72.6 million operations, 34 s of allocation stalls, and at most 462 MiB after a major collection. No replica ran out of memory.
 
@@ -118,6 +120,7 @@ On the shared machine, 450,000 was too much already before the kill: *after* ans
 **What is left.** The later phases do not recover. By then the sale has presumably sold more than the 2 million seats that such a heap keeps; that was not traced. No order of evictions helps once all events in use exceed the limit, as in [HANG-373](hang-373-cold-writes-delay-a-sale.md). Loading parts of an event would, and was not built.
 
 **Cost.** The collector has less room, as the stalls show. The hints take 128 KiB once a state is paged.
+An independent tester (a model) saw one `OutOfMemoryError` after the fix, on starved cores and a heap of 256 MiB, while 485,000 holds were purchased. It did not repeat. About 100 MB were live in the repeats, and the builds before and after both stalled. Whether the fix contributed is unknown.
 
 **Tests.** `UpcomingScopesTest`, `PrefetchWindowTest.pagerLearnsTheLastIndexOfEachScopeInTheRangeAlsoIfItIsResident`, and `HoldHeapTest`, in which 60,000 holds that retain 6.1 MB count for 9.5 MB instead of 24.9. `HeapAccountTest` passed with six seeds.
 `PeakLoadTest.test_small_heaps_recover_from_a_restart_at_450_000_operations_a_second` is no longer expected to fail, and `test_small_heaps_keep_up_with_a_sale_that_outgrows_them` is. They repeat the commands above, but were not themselves run.

@@ -11,4 +11,6 @@ Found by an independent tester of the clients (a model), on real processes. It w
 The filter must start at a frame's first byte. The handler is attached in the middle of a read, and Netty does not tell where its frame ends. So the decoder first gets single bytes, until it reports a frame of a call. After 32 KiB without one, everything is dropped as before.
 Following the frames from the connection's start would cost every connection. Exempting a connection with a blocked response would miss a response that comes later. Neither was built.
 
+A retry storm still ends with its excess: one run of `frames 8`, [as before](edge-under-load.md#retry-storms), answered 0, 28,151, 35,306 and 20,395 in the first four seconds after it.
+
 **Tests.** `ExpiredUnaryCallTest.startedCallGetsItsWindowUpdatesAfterTheBacklogIsDropped`, which got 65,535 bytes without the fix, and `WindowUpdateFilterTest`.

@@ -11,6 +11,8 @@ RATE_SCALE = float(os.environ.get("RATE_SCALE", "1"))
 WORKLOAD_DIRECTORY = SUNLOG.parent / "workloads"
 MAX_WRITE_GAP_MS = 10_000
 TARGET_WRITE_GAP_MS = 5_000
+# Above the round trip to a leader in the farthest region of three.yaml.
+MAX_RECOVERED_P99_MS = 400
 
 
 @mark_slow
@@ -37,9 +39,35 @@ class PeakLoadTest(SystemTest):
     def test_writes_resume_within_10_s_of_a_restart_of_all_replicas(self):
         self.assert_writes_resume(MAX_WRITE_GAP_MS)
 
-    @expect_failure("HANG-374")
     def test_writes_resume_within_5_s_of_a_restart_of_all_replicas(self):
         self.assert_writes_resume(TARGET_WRITE_GAP_MS)
+
+    @expect_failure("HANG-374")
+    def test_writes_resume_after_a_restart_of_all_replicas_on_18_cores(self):
+        self.limit_cores(18)
+        self.assert_writes_resume(MAX_WRITE_GAP_MS)
+
+    @expect_failure("HANG-378")
+    def test_overload_keeps_the_goodput_and_ends_within_3_s(self):
+        """Not every run misses a target, so it makes three."""
+        self.limit_cores(8)
+        for run in range(3):
+            directory = self.directory / f"overload-{run}"
+            run_sunlog(directory, "--rate-scale", RATE_SCALE, program=SUNLOG.parent / "tools/overload.sh",
+                       env=dict(os.environ, BASE_PORT=str(BASE_PORT)), timeout_s=400)
+            self.assert_overload_meets_targets(json.loads((directory / "bench/report.json").read_text()))
+
+    def assert_overload_meets_targets(self, report):
+        rates = {phase["name"]: phase["achieved_rate"] for phase in report["phases"]}
+        capacity = max(rate for name, rate in rates.items() if name.startswith("step-"))
+        self.assertGreaterEqual(rates["overload"], 0.8 * capacity, "the goodput")
+        p99s_ms = [second["all"]["p99_ms"] for second in report["seconds"]
+                   if second["phase_index"] == len(report["phases"]) - 1]
+        self.assertLess(max(p99s_ms[3:]), MAX_RECOVERED_P99_MS, f"each second's p99 after the overload: {p99s_ms}")
+
+    def limit_cores(self, core_count):
+        self.addCleanup(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, range(core_count))
 
     def test_100_000_watchers_cause_no_unknown_outcome(self):
         report = self.run_workload("watched-sale.yaml", "--gateways", 2, "--warm-up", 30,
