@@ -21,6 +21,7 @@ The entries store the tagged index, so the feed, backups and the archive print t
 
 A gateway treats another log's id as one beyond its log: it holds the write, and refuses it after a barrier. So a replica that does not know its epoch yet neither accepts nor refuses an id wrongly.
 After a restore or a recovery the tag is ignored, as every earlier id can then only fetch a kept result. The session table removes the tag only under protocol 5, so old entries keep their results.
+At first a log from before epochs refused every tagged id. That failed the tests that erase the epoch of a running cluster and keep its clients. Such a log now checks no tag, as before; a cluster that is created again always has one.
 
 | Option | Why not |
 |---|---|

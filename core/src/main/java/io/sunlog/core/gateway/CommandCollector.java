@@ -54,9 +54,10 @@ final class CommandCollector {
       boolean blocked,
       OutcomeListener listener,
       long requestId) {
+    // The tag is published first, so it is at least as recent as this index.
+    long commitIndex = intake.highestKnownCommitIndex;
     long issueIndex =
-        LogTag.computeRequiredIndex(
-            command.clientId().issueIndex(), intake.logTag, intake.highestKnownCommitIndex);
+        LogTag.computeRequiredIndex(command.clientId().issueIndex(), intake.logTag, commitIndex);
     // A batch waits until the commit index reaches maxIssueIndex, which must delay no other id.
     OpenBatch batch =
         findOrOpenBatch(

@@ -38,10 +38,13 @@ public final class LogTag {
   /**
    * Returns the index that the log with {@code tag} must reach before it takes a write of an id
    * with {@code issueIndex}. For another log's id, it never does. After a restore or a recovery,
-   * every tagged id can only fetch a kept result, so its tag does not matter.
+   * every tagged id can only fetch a kept result, so its tag does not matter. A log that has
+   * commits and no tag checks none.
    */
   public static long computeRequiredIndex(long issueIndex, long tag, long commitIndex) {
-    return (issueIndex & ~INDEX_MASK) == tag || commitIndex >= IndexRanges.MIN_START_INDEX
+    return (issueIndex & ~INDEX_MASK) == tag
+            || (tag == NONE && commitIndex > 0)
+            || commitIndex >= IndexRanges.MIN_START_INDEX
         ? removeTag(issueIndex)
         : issueIndex;
   }
