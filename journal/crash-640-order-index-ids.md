@@ -18,4 +18,7 @@ The encoder writes the ids once, into the run's final array, which also helps th
 
 **Cost.** A hash lookup for each order, once the entries in memory could exceed the limit. On a small heap, a buyer's list over very many events reads more runs.
 
-**Test.** `PagedInventoryTest.orderIndexKeepsFewIdsInMemory`. The tester's run with 285,000 events now passes. A directory that already ends at each start was not tried.
+**Test.** `PagedInventoryTest.orderIndexKeepsFewIdsInMemory`. The tester's run with 285,000 events now passes.
+
+**A directory that already ends at each start.** 0.1.0 has the same index, so it may have written one, but that could not be staged. On a heap of 256 MiB it took 240,000 orders in 100 events and one in each of 285,000 events with ids of 128 bytes, twice, and did not stop.
+In the opposite order its budget rejected the further orders after 80,000. So whether this release opens such a directory is not shown.
