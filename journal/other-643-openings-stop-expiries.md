@@ -24,3 +24,14 @@ In one run of the tester's script, still on overloaded cores, all events opened 
 The duplicates came from requests that waited behind the same load in the execution queue. Smaller rounds of openings were not tried, as they would open the sales later. The tester's script was not run again.
 
 **Tests.** `PagedInventoryTest.fewOpeningsOfEventsOnDiskAreDueAtOnce` and `ScheduledSaleTest.openingsOfEventsOnDiskDelayNoExpiry`.
+
+## WRONG-870: the separate rounds postponed a closing
+**Found by** an independent tester (a model), by reading and in the simulator. No release has it.
+
+**Symptom.** While the holds of a granted event kept expiring, its sale stayed open after `closes_at`: for all of the 8 s watched in 6 of 64 closings. On real processes with overloaded cores it did not show: 35 closings were at most 0.4 s late.
+
+**Cause.** A scope has only one scheduled command on its way through the holder. An opening's commit shifted the timetable's timer against the expiries' timer. At some round trips, the expiries' round was then always the first after the scope became free.
+
+**Fix.** Each round of expiries begins with one of the timetable, unless that one's commands are still unapplied. The same 64 closings then took no hold that was sent over 105 ms late.
+
+**Test.** `ScheduledClosingTest`, of which one case fails without the fix.

@@ -266,12 +266,15 @@ final class Leadership {
     }
     appendVersionIfRaised();
     appendBudgetIfChanged();
-    schedulingDue |=
-        applier.getAppliedIndex() >= lastScheduledIndex
-            && sinceScheduling.restartIfElapsed(SCHEDULING_INTERVAL_NANOS);
     expiryRequestDue |=
         applier.getAppliedIndex() >= lastExpiryIndex
             && sinceExpiryRequest.restartIfElapsed(SCHEDULING_INTERVAL_NANOS);
+    // The timetable goes first in an expiry's round, or expiries could always occupy a scope.
+    if (applier.getAppliedIndex() >= lastScheduledIndex
+        && (expiryRequestDue || sinceScheduling.hasElapsed(SCHEDULING_INTERVAL_NANOS))) {
+      schedulingDue = true;
+      sinceScheduling.restart();
+    }
     for (int peer = 0; peer < context.getReplicaCount(); peer++) {
       if (needsRejoin(peer) && sinceRejoin[peer].restartIfElapsed(REJOIN_REPEAT_INTERVAL_NANOS)) {
         appendEntry(new Payload.Rejoin(peer, local.peers().getBootId(peer)));
