@@ -116,6 +116,7 @@ record Reporter(
         leaderRole.getHandoffTarget(),
         router.getProxy(),
         router.isLeaderLinkLossy(),
+        stateComparison.isAwaitingConfirmation(),
         isOfferingService()
             && applier.getState().getTerm() == local.terms().getTerm()
             && !feedHistory.isRestoringCopies()

@@ -101,6 +101,7 @@ final class ManualNode implements SunlogNode {
         -1,
         -1,
         /* leaderLinkLossy= */ false,
+        /* stateUnconfirmed= */ false,
         false,
         Drain.Phase.NONE,
         new QuorumConfiguration(1, 1),

@@ -94,6 +94,11 @@ public final class StateComparison implements LogListener {
     return ownDigest != Digests.NONE && metadata.isStateFromPeer() ? ABSTENTION : ownDigest;
   }
 
+  /** Returns whether the applier has stopped at the state check, and waits for peers' digests. */
+  public boolean isAwaitingConfirmation() {
+    return isPending() && ownDigest != Digests.NONE;
+  }
+
   /** Records that a peer's snapshot will replace the state. That must be durable before it does. */
   public void recordSnapshotInstall() {
     metadata.setStateFromPeer(isPending());
@@ -109,7 +114,7 @@ public final class StateComparison implements LogListener {
    * @throws IllegalStateException if the peers have confirmed another state
    */
   public void flush() {
-    if (isPending() && ownDigest != Digests.NONE) {
+    if (isAwaitingConfirmation()) {
       compareDigests();
     }
     if (!isPending()) {

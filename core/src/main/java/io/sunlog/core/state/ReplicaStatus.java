@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param proxy the peer that executes this replica's requests
  * @param leaderLinkLossy whether writes have recently not reached the leader, although heartbeats
  *     do
+ * @param stateUnconfirmed whether it applies no entry until its peers confirm the digest of its
+ *     state from an earlier release
  * @param ready whether this replica is a voter that has committed with, and is in sync with, a
  *     leader, and is not draining
  * @param formerClusterId the cluster whose clients' results a restore has kept
@@ -49,6 +51,7 @@ public record ReplicaStatus(
     int handoffTarget,
     int proxy,
     boolean leaderLinkLossy,
+    boolean stateUnconfirmed,
     boolean ready,
     Drain.Phase drainPhase,
     QuorumConfiguration quorums,
@@ -142,6 +145,7 @@ public record ReplicaStatus(
         Membership.NO_REPLICA,
         Membership.NO_REPLICA,
         Membership.NO_REPLICA,
+        false,
         false,
         false,
         drainPhase,

@@ -50,6 +50,9 @@ final class DiagnosisRules {
           others);
     }
     if (hasWriteQuorum(status.leader())) {
+      if (status.stateUnconfirmed()) {
+        return diagnoseUnconfirmedState();
+      }
       return status.leaderLinkLossy() ? diagnoseLossyLink() : diagnoseWithLeader();
     }
     int proxiedLeader = findProxiedLeader();
@@ -151,6 +154,19 @@ final class DiagnosisRules {
             .map(ReplicaStatus.PeerStatus::heartbeat)
             .filter(Objects::nonNull)
             .allMatch(Message.Heartbeat::bootstrapPermitted);
+  }
+
+  private Diagnosis diagnoseUnconfirmedState() {
+    return new Diagnosis(
+        State.STARTING,
+        "No write is served until enough replicas have confirmed the state from before the"
+            + " upgrade.",
+        joinSentences(
+            formatSentence("Start or reconnect %s, with the data intact.", disconnected),
+            "If the wait continues with all replicas running, search their logs for"
+                + " UNRELATED_EPOCH_DETECTED, and see docs/operations/upgrades.md."),
+        disconnected,
+        status.leader());
   }
 
   private Diagnosis diagnoseWithLeader() {

@@ -57,6 +57,7 @@ class StalledDiskReadinessTest {
         -1,
         -1,
         /* leaderLinkLossy= */ false,
+        /* stateUnconfirmed= */ false,
         true,
         Drain.Phase.NONE,
         new QuorumConfiguration(3, 3),

@@ -13,6 +13,8 @@ import io.sunlog.core.model.message.Lane;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.core.model.support.ReplicaSets;
+import io.sunlog.core.state.ReplicaStatus;
+import io.sunlog.server.monitoring.Diagnosis;
 import io.sunlog.simulator.cluster.Call;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
@@ -218,6 +220,32 @@ class LogComparisonTest extends Scenario {
     assertThat(order.isOk()).isFalse();
     getReplica(0).startProcess();
     assertWritesResume(getReplicasExcept(1));
+  }
+
+  /** OTHER-891. */
+  @Test
+  void diagnosisNamesTheWaitForAbsentReplicas() throws IOException {
+    builder.setLimits(Limits.DEFAULT);
+    laggingReplicas = new int[] {4, 5, 6, 7, 8};
+    runEarlierReleaseWithSale(SEAT);
+
+    applyToReplicas(SimulatedReplica::startProcess, getReplicasExcept(0, 1));
+    cluster.runFor(ofSeconds(10));
+    for (int replica : getReplicasExcept(0, 1)) {
+      Diagnosis diagnosis = diagnoseCluster(replica);
+      assertThat(diagnosis.state()).isEqualTo(Diagnosis.State.STARTING);
+      assertThat(diagnosis.summary()).contains("No write is served");
+      assertThat(diagnosis.replicas()).containsExactly(0, 1);
+    }
+
+    getReplica(0).startProcess();
+    assertWritesResume(getReplicasExcept(1));
+    assertThat(diagnoseCluster(2).state()).isEqualTo(Diagnosis.State.DEGRADED);
+  }
+
+  private Diagnosis diagnoseCluster(int replica) {
+    ReplicaStatus status = cluster.getStatus(replica);
+    return Diagnosis.diagnoseCluster(cluster.getMembership(), status, status.createdNanos());
   }
 
   /** LOSS-313. Four replicas have each state, and the ninth fetches the entries of one. */
