@@ -21,11 +21,12 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Iterator;
-import java.util.List;
-import java.util.OptionalLong;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The status and operations calls. */
 public final class Admin {
@@ -107,7 +108,7 @@ public final class Admin {
   /**
    * Copies a backup file with the retained change feed to {@code output}, in one attempt, and
    * returns its log index. The source is the nearest ready follower that sends no other backup, or
-   * the leader if none is ready. It blocks, and needs a gRPC transport.
+   * else the leader. It blocks, and needs a gRPC transport.
    *
    * @throws SunlogException if the backup is refused or incomplete
    */
@@ -119,51 +120,45 @@ public final class Admin {
   public long writeBackup(BackupRequest request, OutputStream output)
       throws IOException, InterruptedException {
     boolean ready = client.waitUntilReady(client.getTimeout());
-    List<ReplicaView> replicas = client.getReachableReplicas();
-    if (!ready || replicas.isEmpty()) {
+    Set<Endpoint> triedEndpoints = new HashSet<>();
+    Endpoint source = ready ? selectBackupSource(triedEndpoints) : null;
+    if (source == null) {
       throw createTimeout("no replica became ready");
     }
-    List<ReplicaView> followers =
-        replicas.stream()
-            .filter(view -> view.status().getReady() && !view.status().getRole().equals("leader"))
-            .toList();
-    Iterator<ReplicaView> sources =
-        (followers.isEmpty() ? replicas.subList(0, 1) : followers).iterator();
     while (true) {
-      OptionalLong index =
-          copyBackup(sources.next().endpoint(), request, output, sources.hasNext());
-      if (index.isPresent()) {
-        return index.getAsLong();
+      triedEndpoints.add(source);
+      try (BackupStream stream = openBackupStream(source, request, client.getTimeout())) {
+        try {
+          output.write(stream.readNBytes(1));
+        } catch (SunlogException e) {
+          boolean refused =
+              RetryPolicy.isOverloaded(e.getResponse())
+                  || Responses.isCredentialRefusal(e.getResponse());
+          source = refused ? selectBackupSource(triedEndpoints) : null;
+          if (source == null) {
+            throw e;
+          }
+          continue;
+        }
+        stream.transferTo(output);
+        return stream.getIndex();
+      } catch (InterruptedIOException e) {
+        if (Thread.interrupted()) {
+          throw new InterruptedException(e.getMessage());
+        }
+        throw e;
       }
     }
   }
 
-  /**
-   * Returns empty, having written nothing, if {@code hasOtherSource} and the replica is busy or
-   * refuses the credentials.
-   */
-  private OptionalLong copyBackup(
-      Endpoint endpoint, BackupRequest request, OutputStream output, boolean hasOtherSource)
-      throws IOException, InterruptedException {
-    try (BackupStream stream = openBackupStream(endpoint, request, client.getTimeout())) {
-      try {
-        output.write(stream.readNBytes(1));
-      } catch (SunlogException e) {
-        if (hasOtherSource
-            && (RetryPolicy.isOverloaded(e.getResponse())
-                || Responses.isCredentialRefusal(e.getResponse()))) {
-          return OptionalLong.empty();
-        }
-        throw e;
-      }
-      stream.transferTo(output);
-      return OptionalLong.of(stream.getIndex());
-    } catch (InterruptedIOException e) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException(e.getMessage());
-      }
-      throw e;
-    }
+  /** Returns the nearest ready follower outside {@code triedEndpoints}, or else the leader. */
+  private @Nullable Endpoint selectBackupSource(Set<Endpoint> triedEndpoints) {
+    return client.getReachableReplicas().stream()
+        .filter(view -> view.status().getReady() && !triedEndpoints.contains(view.endpoint()))
+        .sorted(Comparator.comparing(view -> view.status().getRole().equals("leader")))
+        .map(ReplicaView::endpoint)
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -59,6 +59,10 @@ final class FakeReplica implements AutoCloseable {
   volatile List<Response> backupResponses = List.of();
   volatile long commitIndex;
   volatile boolean ready = true;
+  volatile String role = "";
+
+  /** Runs before the responses to a backup request. */
+  volatile Runnable backupAction = () -> {};
 
   /** Whether a status has a clock token: the id, a slash, and its {@link System#nanoTime}. */
   volatile boolean issuesClockTokens;
@@ -112,7 +116,10 @@ final class FakeReplica implements AutoCloseable {
     service.addMethod(
         SunlogGrpc.getStreamBackupMethod(),
         ServerCalls.asyncServerStreamingCall(
-            (request, responses) -> backupResponses.forEach(responses::onNext)));
+            (request, responses) -> {
+              backupAction.run();
+              backupResponses.forEach(responses::onNext);
+            }));
     for (var method : SunlogGrpc.getServiceDescriptor().getMethods()) {
       if (method.getType() == MethodDescriptor.MethodType.UNARY) {
         String name = method.getBareMethodName().replaceAll("(?<=.)([A-Z])", "_$1");
@@ -174,7 +181,7 @@ final class FakeReplica implements AutoCloseable {
     if (request.hasGetStatus()) {
       probeCount.incrementAndGet();
       var status = ReplicaStatus.newBuilder().setId(id).setReady(ready).setCommitIndex(commitIndex);
-      Response.Builder response = OK.toBuilder().setStatus(status);
+      Response.Builder response = OK.toBuilder().setStatus(status.setRole(role));
       if (issuesClockTokens) {
         response.setClockToken(id + "/" + System.nanoTime()).setClockMinAgeMs(CLOCK_MIN_AGE_MILLIS);
       }
