@@ -9,6 +9,6 @@ Found by an independent tester of the clients (a model), on real processes.
 **Fix.** No copy is sent while a response has had bytes in the last second, at a mean rate that ends it within the timeout (`ResponseProgress`). The 8 s count from the last bytes. The tester's page now arrives in 4.6 s.
 
 Counting any byte as progress would be simpler. But one endpoint with a slow link would then hold a call until its timeout, which today leaves it after 1 s. A response without a content length does count so.
-A large request on a slow uplink is still copied: Node.js reports only that the kernel has taken its bytes. That case was not run.
+A large request on a slow uplink was still copied: Node.js reports only that the kernel has taken its bytes. See [HANG-893](hang-893-typescript-copies-share-a-slow-uplink.md).
 
 **Tests.** In `retries.test.js`: "a response that takes 10 s to arrive is neither requested again nor cancelled", and the one after it.

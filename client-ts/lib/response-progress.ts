@@ -11,6 +11,11 @@ export class ResponseProgress {
     return this.#lastActivityMs;
   }
 
+  /** Records that the request may still be in transit. */
+  recordUpload(): void {
+    this.#lastActivityMs = performance.now();
+  }
+
   /** `totalBytes` is 0 if the head has no content length. */
   recordHead(totalBytes: number): void {
     this.#headMs = performance.now();

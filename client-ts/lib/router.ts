@@ -4,6 +4,7 @@ import type { HttpRequest } from './http-request.js';
 import { ResponseProgress } from './response-progress.js';
 import { createUnknown, describeFailure, type Envelope } from './results.js';
 import type { Credentials } from './types.js';
+import { UploadProbe } from './upload-probe.js';
 
 const FAILOVER_DELAY_MS = 1_000;
 const ATTEMPT_TIMEOUT_MS = 8_000;
@@ -103,7 +104,7 @@ export class Router {
   #sendAttempts(request: HttpRequest, deadlineMs: number): Promise<Delivery> {
     if (this.#isClosed) return Promise.resolve({ response: CLIENT_CLOSED, hasOtherAttempts: false });
     const endpoints = this.rankEndpoints();
-    const attempts = new Map<Endpoint, Exchange<Envelope> & { progress: ResponseProgress }>();
+    const attempts = new Map<Endpoint, Exchange<Envelope> & { progress: ResponseProgress; upload: UploadProbe }>();
     let nextIndex = 0;
     let attemptCount = 0;
     let failureCount = 0;
@@ -139,21 +140,26 @@ export class Router {
       };
       const startAttempt = () => {
         const nowMs = performance.now();
-        let isReceiving = false;
-        for (const [endpoint, { progress, cancel }] of attempts) {
-          if (progress.isOnSchedule(FAILOVER_DELAY_MS, deadlineMs)) isReceiving = true;
+        let isTransferring = false;
+        for (const [endpoint, { progress, upload, cancel }] of attempts) {
+          upload.sendProbeIfUploading(FAILOVER_DELAY_MS);
+          const isUploading = upload.mayBeUploading();
+          if (isUploading) progress.recordUpload();
+          if (isUploading || progress.isOnSchedule(FAILOVER_DELAY_MS, deadlineMs)) isTransferring = true;
           else if (nowMs - progress.startMs > FAILOVER_DELAY_MS / 2) endpoint.markSuspected();
           if (nowMs - progress.lastActivityMs > ATTEMPT_TIMEOUT_MS) cancel();
         }
         scheduleAttempt(FAILOVER_DELAY_MS);
-        // A copy's response would share this client's link with the one that is arriving.
-        if (isReceiving || attempts.size === endpoints.length) return;
+        // A copy would share this client's link with the transfer in progress.
+        if (isTransferring || attempts.size === endpoints.length) return;
         let endpoint: Endpoint;
         do endpoint = endpoints[nextIndex++ % endpoints.length]!;
         while (attempts.has(endpoint));
         const progress = new ResponseProgress();
+        const upload = new UploadProbe(endpoint, request, deadlineMs);
+        upload.sendProbeIfUploading(FAILOVER_DELAY_MS);
         const exchange = endpoint.sendRequest(request, progress);
-        attempts.set(endpoint, { ...exchange, progress });
+        attempts.set(endpoint, { ...exchange, progress, upload });
         attemptCount++;
         void exchange.response.then((response) => handleResponse(endpoint, response));
       };

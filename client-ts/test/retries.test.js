@@ -12,6 +12,7 @@ const OK = { outcome: 'ok', index: 1 };
 const NO_LEADER = { outcome: 'unknown', reason: 'no_leader' };
 const WRONG_CLUSTER = { outcome: 'unknown', reason: 'wrong_cluster' };
 const RECORD = { data: 'eA==' };
+const LARGE_RECORD = { data: 'x'.repeat(1_000_000) };
 
 /**
  * `respond` gets each request but those for a client id or the status, and returns its response or
@@ -83,6 +84,29 @@ test('a request leaves an endpoint whose response stalls, or is too slow for tim
     const second = await startServer(context, () => ({ ...OK, index: 2 }));
 
     assert.equal((await createClient(context, [first, second], { timeoutMs: 7_000 }).listEvents()).index, 2);
+  }
+});
+
+// HANG-893. The client cannot tell the server's delay from a request in the kernel's buffers.
+test('a large request that takes 10 s to upload is neither copied nor cancelled', async (context) => {
+  const first = await startServer(context, () => sleep(10_000, OK));
+  const second = await startServer(context, () => {});
+  const client = createClient(context, [first, second], { timeoutMs: 60_000 });
+
+  assert.deepEqual(await client.appendRecord(LARGE_RECORD), OK);
+  assert.deepEqual([first.requests.length, second.requests.length], [1, 0]);
+});
+
+test('a large request leaves an endpoint that answers only probes, or fails them', async (context) => {
+  // The failed probes must end the wait before the 30 s that the size permits.
+  for (const [outcome, timeoutMs] of [['ok', 7_000], ['unknown', 60_000]]) {
+    const first = await startServer(context, () => {
+      first.status.outcome = outcome;
+      return sleep(20_000, OK, { ref: false });
+    });
+    const second = await startServer(context, () => ({ ...OK, index: 2 }));
+
+    assert.equal((await createClient(context, [first, second], { timeoutMs }).appendRecord(LARGE_RECORD)).index, 2);
   }
 });
 
