@@ -22,6 +22,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestForwarderTest {
   private final ClientMemory memory = new ClientMemory(256 << 20, () -> 0);
@@ -72,6 +73,28 @@ class RequestForwarderTest {
     pendingCalls.getFirst().onResponse(request, Responses.createOk().build());
     forwardRequest(request);
     assertThat(pendingCalls).hasSize(admittedCount + 1);
+  }
+
+  /** The first round shows the pages' size. */
+  @Test
+  @ExpectedToFail(value = "HANG-890", withExceptions = AssertionError.class)
+  void pagesOfForwardedFeedReadsFitTheMemoryLimit() {
+    Request.Builder read = Request.newBuilder();
+    read.getReadLogBuilder().setFrom(1);
+    Response.Builder builder = Responses.createOk().setMessage("x".repeat(2 << 20));
+    builder.getLogPageBuilder().setNextIndex(2);
+    Response page = builder.build();
+
+    for (int round = 0; round < 2; round++) {
+      pendingCalls.forEach(call -> call.onResponse(read.build(), page));
+      pendingCalls.clear();
+      for (int caller = 0; caller < 100; caller++) {
+        forwardRequest(read.build());
+      }
+    }
+
+    assertThat((long) pendingCalls.size() * page.getSerializedSize())
+        .isLessThanOrEqualTo(memory.getLimitBytes());
   }
 
   /** OTHER-804. */
