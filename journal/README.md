@@ -382,6 +382,7 @@ Bugs:
 - [LOSS-303: a rollback without a reboot found no watermark](loss-303-watermark-evicted-or-ignored.md)
 - [LOSS-312: the deletion of the delivered permit was not durable](loss-312-permit-deletion-not-synced.md)
 - [LOSS-313: a copied state voted for its source](loss-313-a-copied-state-votes.md)
+- [OTHER-891: the status hid the wait of an upgrade](other-891-status-hides-the-wait-of-an-upgrade.md)
 - [OTHER-393: a flagged original, a damaged header, and clients that stop](other-393-clones-headers-and-old-clients.md)
 - [OTHER-402: a write that was answered `session_expired` ran later](other-402-an-expired-id-runs-later.md)
 
@@ -442,6 +443,7 @@ Bugs:
 - [OTHER-387: the region, the checksum and the versions of `head`](other-387-archive-s3-details.md)
 - [OTHER-388: `--verify` and `--to-time` refused what was intact](other-388-archive-false-refusals.md)
 - [OTHER-440: a backup failed while the archive wrote a base](other-440-backup-beside-base.md)
+- [OTHER-892: a backup failed beside a free replica](other-892-backup-fails-beside-a-free-replica.md)
 - [OTHER-475: the archive's writer waited for ever for a replaced cluster](other-475-writer-waits-for-replaced-cluster.md)
 - [OTHER-476: `--to-time` failed for every time after an emptied target](other-476-search-ends-in-lost-segments.md)
 - [WRONG-327: one future wall time cut every later `--to-time` short](wrong-327-archive-future-wall-time.md)
@@ -587,6 +589,8 @@ Bugs:
 - [WRONG-800: a resumed Java seat stream over HTTP reported index 0](wrong-800-resumed-stream-has-index-0.md)
 - [HANG-802: after the GOAWAY for cancelled calls, a large response was cut off](hang-802-goaway-cuts-a-large-response.md)
 - [HANG-803: on a slow link, the TypeScript client never got a large page](hang-803-typescript-copies-share-a-slow-link.md)
+- [HANG-893: on a slow link, the TypeScript client never finished a large write](hang-893-typescript-copies-share-a-slow-uplink.md)
+- [HANG-890: many readers of large feed pages get few from a gateway](hang-890-gateway-starves-feed-readers.md)
 - [CRASH-705: 28 invalid requests of 300 kB ended a gateway](crash-705-gateway-keeps-parsed-requests.md)
 - [CRASH-801: small writes of disconnected callers ended a gateway](crash-801-small-writes-of-disconnected-callers.md)
 
