@@ -6,9 +6,11 @@ Found by an independent tester of the operator's tools (a model), on real proces
 
 **Cause.** The log, the metadata and the peers' marks name replicas by index. The handshake compares only the running replicas' lists, and only `sunlog init` refused a reordering.
 
-**Fix.** A start stores the ids in `replica-order`, and a later one is refused, before any change, if an id has another index. A renamed peer is accepted as before.
+**Fix.** A start stores the ids in `replica-order`, and a later one is refused if an id has another index. A renamed peer is accepted as before.
 Storing only the replica's own index would stop just the replicas that moved, and the others would run on with swapped names.
 
-**Limits.** A directory of an earlier release has no order until its first start. A first start from a mistyped file stores that order, so the refusal names the file to delete. Storing it only at the first readiness would avoid that, but needs a disk request of the core.
+**OTHER-881.** The first version also refused a directory without entries, so the correction of a mistyped file of a new cluster was refused. Another tester found that. Such a directory now takes the new order.
+
+**Limits.** A directory of an earlier release has no order until its first start. That start stores a mistyped order too, so the refusal names the file to delete.
 
 **Test.** `ReplicaOrderTest`.

@@ -40,3 +40,8 @@ Two of its parts were not impossible, since a second reading needs only a refusa
 `loadsALabelThatCouldBeARangeOnlyWithTheMatchingTotal` has four more labels, which failed before.
 
 The wrong sum and the single seat numbers have exactly the text of valid files: a standing area, and the lengths of rows. Only a mandatory `--total-seats` ends them, by refusing nearly every file with counts, which [was declined](manifest-ambiguity.md). `refusesAWrongSumWithoutATotal` and `refusesOneSeatNumberForEachRowWithoutATotal` are expected to fail.
+
+## OTHER-880: a label that resembles a date
+
+An independent tester found that the seat `3-ADA`, which 0.1.0 loads, is now refused without `--total-seats`. It has the form of `10-sty`, a range that a Polish spreadsheet has saved as a date.
+A list of every language's months would tell them apart, but would depend on the runtime's locale data. The refusal loses nothing and names its cause, so it stays as a cost, with a step in the changelog.

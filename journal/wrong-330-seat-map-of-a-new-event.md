@@ -37,10 +37,13 @@ The option above that was rejected for its format costs less now, as version 4 i
 | Scan the feed for a deletion | A replica stops at 100,000 entries, which are two seconds of a sale |
 | The gateway ends its streams at every upstream snapshot after a resumption | All its watchers would reconnect under load, and the clients would hide that `end` |
 | A digest of the creation in the token's tag | The totals and the ranges are separate reads, so a tag could be of the wrong event, and end a valid stream |
-| A field with that index in `SeatUpdate` | The fix for the case below. Not built: it changes the public API |
+| A field with that index in `SeatUpdate` | The fix for the case below, built last |
 
 **Cost.** Up to 8 bytes in the snapshot and 16 of heap for each event.
 
-**Still open.** A gateway learns of a deletion only from its upstream's `end`. If it did not follow the event then, a client that resumes on it gets the new event's snapshot. So does one on a replica, if the new event predates version 4 and the replica's topic did not see the deletion.
+**At a gateway.** It learned of a deletion only from its upstream's `end`. If it did not follow the event then, a client that resumed on it got the new event's snapshot, in 43 of an independent tester's 99 resumptions.
+A snapshot over gRPC now has `absent_index`, which the gateway records as a replica records the creation. Earlier clients ignore the field.
 
-**Tests.** `SunlogGatewayTest.watcherGetsTheEndOfAnEventThatWasCreatedAgainDuringAnUpstreamReconnection` and `streamThatResumesOnAReplicaEndsOnlyIfItsEventWasDeleted` failed before. `streamThatResumesOnAGatewayEndsIfItsEventWasDeleted` is expected to fail.
+An event that was created before version 4 has no stored index, so 0.1.0's behaviour stays for a deletion and a creation before the upgrade. The changelog has that step.
+
+**Tests.** `SunlogGatewayTest.watcherGetsTheEndOfAnEventThatWasCreatedAgainDuringAnUpstreamReconnection` and `streamThatResumesOnAReplicaEndsOnlyIfItsEventWasDeleted` failed before, as did `streamThatResumesOnAGatewayEndsIfItsEventWasDeleted`.

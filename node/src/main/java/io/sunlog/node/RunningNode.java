@@ -7,6 +7,7 @@ import io.sunlog.core.execution.machine.StateImage;
 import io.sunlog.core.execution.machine.StateLoader;
 import io.sunlog.core.model.clock.ClockToken;
 import io.sunlog.core.model.disk.DiskEvent;
+import io.sunlog.core.model.disk.RecoveredState;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
@@ -86,6 +87,7 @@ final class RunningNode implements SunlogNode {
   private RunningNode(
       NodeConfiguration configuration,
       Storage storage,
+      RecoveredState recovered,
       StateLoader loader,
       String stateMachineName,
       BackgroundLogger logger) {
@@ -124,7 +126,7 @@ final class RunningNode implements SunlogNode {
             (effects, batchExecutor) ->
                 new Replica(
                     options,
-                    storage.getRecoveredState(),
+                    recovered,
                     loader,
                     new AdaptiveController(configuration.membership()),
                     random,
@@ -154,7 +156,6 @@ final class RunningNode implements SunlogNode {
             "data directory " + fileSystem.getPath(""),
             StateMachineFile.readName(fileSystem),
             factory);
-    ReplicaOrderFile.verifyOrder(fileSystem, configuration.membership());
     Storage storage =
         Storage.open(
             fileSystem,
@@ -173,9 +174,13 @@ final class RunningNode implements SunlogNode {
     RunningNode node;
     try {
       StateMachineFile.recordName(fileSystem, stateMachineName);
+      RecoveredState recovered = storage.getRecoveredState();
+      if (recovered.snapshot() != null || !recovered.entries().isEmpty()) {
+        ReplicaOrderFile.verifyOrder(fileSystem, configuration.membership());
+      }
       ReplicaOrderFile.recordOrder(fileSystem, configuration.membership());
       storage.createWitnessedCommitFile();
-      node = new RunningNode(configuration, storage, loader, stateMachineName, logger);
+      node = new RunningNode(configuration, storage, recovered, loader, stateMachineName, logger);
     } catch (IOException | RuntimeException e) {
       logger.close();
       storage.close();

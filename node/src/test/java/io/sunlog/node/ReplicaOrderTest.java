@@ -17,28 +17,44 @@ class ReplicaOrderTest {
 
   @Test
   void refusesReorderedPeersAndStartsInTheStoredOrder() throws IOException {
-    startAndStopNode("a", "b", "c");
+    formCluster();
 
     assertThatIOException()
-        .isThrownBy(() -> startAndStopNode("a", "c", "b"))
-        .withMessageContaining("in the order [a, b, c], but the configuration has [a, c, b]");
+        .isThrownBy(() -> startAndStopNode("replica-0", "replica-2", "replica-1"))
+        .withMessageContaining("in the order [replica-0, replica-1, replica-2], but");
 
-    assertThatNoException().isThrownBy(() -> startAndStopNode("a", "b", "c"));
+    assertThatNoException()
+        .isThrownBy(() -> startAndStopNode("replica-0", "replica-1", "replica-2"));
   }
 
   @Test
   void storesTheIndexOfARenamedPeer() throws IOException {
-    startAndStopNode("a", "b", "c");
-    startAndStopNode("a", "d", "c");
+    formCluster();
+    startAndStopNode("replica-0", "renamed", "replica-2");
 
     assertThatIOException()
-        .isThrownBy(() -> startAndStopNode("a", "e", "d"))
-        .withMessageContaining("in the order [a, d, c]");
+        .isThrownBy(() -> startAndStopNode("replica-0", "other", "renamed"))
+        .withMessageContaining("in the order [replica-0, renamed, replica-2]");
+  }
+
+  /** OTHER-881. */
+  @Test
+  void directoryWithoutEntriesAcceptsACorrectedOrder() throws IOException {
+    startAndStopNode("replica-0", "replica-2", "replica-1");
+
+    assertThatNoException().isThrownBy(this::formCluster);
+  }
+
+  private void formCluster() throws IOException {
+    try (var cluster = new InProcessCluster(directory, 3, InProcessCluster.BACKGROUND_LIMITS)) {
+      cluster.startAllNodes();
+      cluster.addToCounter(0, 1);
+    }
   }
 
   private void startAndStopNode(String... replicaIds) throws IOException {
     List<InetSocketAddress> addresses = LoopbackAddresses.findUnusedAddresses(replicaIds.length);
-    NodeBuilder builder = new NodeBuilder("test", "a", directory);
+    NodeBuilder builder = new NodeBuilder("test", "replica-0", directory.resolve("replica-0"));
     for (int index = 0; index < replicaIds.length; index++) {
       InetSocketAddress address = addresses.get(index);
       builder.addReplica(replicaIds[index], "region", address.getHostString(), address.getPort());

@@ -41,7 +41,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uses whole clusters in this process through their gateways. */
 @Timeout(120)
@@ -381,8 +380,8 @@ class SunlogGatewayTest {
     assertThat(resumedAgain.end).isNotDone();
   }
 
+  /** WRONG-330. */
   @Test
-  @ExpectedToFail(value = "WRONG-330", withExceptions = AssertionError.class)
   void streamThatResumesOnAGatewayEndsIfItsEventWasDeleted() throws Exception {
     startCluster(1, 1);
     SunlogClient direct = SunlogClient.connect(replicaAddresses.getFirst());
@@ -392,6 +391,11 @@ class SunlogGatewayTest {
 
     await().atMost(Duration.ofSeconds(30)).until(resumed::hasResponse);
     assertThat(resumed.end).isDone();
+    Watcher current = startWatcher(connectClient(Transport.STREAM));
+    current.waitForStates("ffff");
+    Watcher resumedAgain = resumeWatcher(connectClient(Transport.STREAM), current.resumeToken);
+    await().atMost(Duration.ofSeconds(30)).until(resumedAgain::hasResponse);
+    assertThat(resumedAgain.end).isNotDone();
   }
 
   @Test

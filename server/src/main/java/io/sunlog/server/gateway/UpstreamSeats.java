@@ -72,6 +72,7 @@ final class UpstreamSeats implements SeatStream.Listener, StreamSource.Subscript
       listener.applyChanges(update.getChangesList(), index);
     } else {
       openings.removeOpening(opening);
+      listener.recordDeletion(update.getAbsentIndex());
       listener.replaceStates(
           ResumeToken.parseToken(update.getResumeToken()),
           update.getStates().getBytes(US_ASCII),

@@ -161,7 +161,7 @@ final class SeatTopic extends Topic implements StreamSource.SeatListener {
         needsLatest && !history.isEmpty() ? history.getLast().index() : historyIndex;
     if (snapshot == null || snapshot.getResponse().getIndex() < requiredIndex) {
       var update = SeatUpdate.newBuilder().setStatesBytes(ByteString.copyFrom(states));
-      snapshot = encodeMessage(createMessage(position, update));
+      snapshot = encodeMessage(createMessage(position, update.setAbsentIndex(absentIndex)));
     }
     view =
         new View(
