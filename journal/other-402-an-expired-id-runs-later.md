@@ -15,7 +15,8 @@
 
 That left an id accepted once the new log had reached its index.
 
-## The log's tag
+## A failed attempt: the log's tag
+b5610c28 and d38fe0fe built this, and were reverted.
 The options above looked only at the random bits and the checksum. But a log that was never restored needs only 38 of the issue index's 64 bits. Under protocol 5, an id has a mark and 24 bits of the log's first epoch above those (`LogTag`).
 The entries store the tagged index, so the feed, backups and the archive print the same text with no change. Released ids lack the mark, and stay valid. All 64 random bits remain.
 
@@ -30,8 +31,8 @@ At first a log from before epochs refused every tagged id. That failed the tests
 
 **Cost.** Up to 8 bytes more in each batch entry. Two logs have the same tag once in 16 million.
 
-**What remains.** An id without a tag is accepted once the new log has reached its index, and its writes run at most once there. Such are the ids from before protocol 5, and those of a log from before epochs, whose id can still change.
-A log cannot tell them from its own earlier ids without a record that it never issued any, which is a format change for ids that only old releases made.
+**Why it was reverted.** It made a wrong answer. In the campaign's seed 1251 at a408132e, a write that is in the log was answered `invalid_client_id`, with no disk fault.
+The id had index 2, so only its tag can have been refused. The first leader was paused as it won term 1, and another won term 3. Probably two replicas then had different first epochs for a moment; that was not traced.
+So the first epoch is no identity that every replica agrees on from the first id. A tag would have to come from a committed entry. The old bug needs a reused `cluster_id`, and is the smaller one.
 
-**Tests.** `GatewayBatchTest.clientIdBeyondTheLogDelaysNoOtherWrite`, which required the untrue answer before, and `clientIdOfAnotherLogIsRefusedAlthoughThisLogHasReachedItsIndex`; two in `SessionTableTest`; and `FormerClientIdTest` on real processes, whose second test failed without the tag.
-`GatewayBatchTest.untaggedClientIdOfAnotherLogIsRefused` is expected to fail.
+**Tests.** `GatewayBatchTest.clientIdBeyondTheLogDelaysNoOtherWrite`, which required the untrue answer before, and `FormerClientIdTest` on real processes, whose second test is expected to fail.

@@ -1,6 +1,6 @@
 """OTHER-402: a client keeps its id while its cluster is created again under the same cluster_id."""
 
-from harness import Session, SystemTest
+from harness import Session, SystemTest, expect_failure
 
 FORMER_WRITE_COUNT = 30
 
@@ -28,6 +28,7 @@ class FormerClientIdTest(SystemTest):
     def test_id_beyond_the_log_is_invalid_and_not_expired(self):
         self.assert_order_is_invalid()
 
+    @expect_failure("OTHER-402")
     def test_id_is_invalid_after_the_log_has_reached_its_index(self):
         self.append_records(self.cluster, 2 * FORMER_WRITE_COUNT)
         self.assert_order_is_invalid()

@@ -245,7 +245,7 @@ public final class Replica {
     controlRequests =
         new ControlRequests(
             context,
-            local,
+            terms,
             router,
             applier,
             administrator,

@@ -2,7 +2,6 @@ package io.sunlog.core.gateway;
 
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandBatchBuilder;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.SplitScopes;
 import io.sunlog.core.model.request.OutcomeListener;
@@ -54,10 +53,7 @@ final class CommandCollector {
       boolean blocked,
       OutcomeListener listener,
       long requestId) {
-    // The tag is published first, so it is at least as recent as this index.
-    long commitIndex = intake.highestKnownCommitIndex;
-    long issueIndex =
-        LogTag.computeRequiredIndex(command.clientId().issueIndex(), intake.logTag, commitIndex);
+    long issueIndex = command.clientId().issueIndex();
     // A batch waits until the commit index reaches maxIssueIndex, which must delay no other id.
     OpenBatch batch =
         findOrOpenBatch(

@@ -5,7 +5,6 @@ import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.CommandBatch;
 import io.sunlog.core.model.log.CommandCursor;
 import io.sunlog.core.model.log.IndexRanges;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.message.Proposal;
 import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.PendingResults;
@@ -14,9 +13,7 @@ import io.sunlog.core.model.request.ResultBatch;
 import io.sunlog.core.model.request.ResultSink;
 import io.sunlog.core.model.support.Timeouts;
 import io.sunlog.core.read.ReadCoordinator;
-import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.MetadataView;
 import io.sunlog.core.state.durable.TermView;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -29,7 +26,6 @@ final class CommandProposer {
   private final ReplicaContext context;
   private final GatewayIntake intake;
   private final TermView terms;
-  private final MetadataView metadata;
   private final ProposalQueue proposals;
   private final ReadCoordinator reads;
   private final Long2ObjectHashMap<PendingCommandBatch> batchesByNumber =
@@ -44,13 +40,12 @@ final class CommandProposer {
   CommandProposer(
       ReplicaContext context,
       GatewayIntake intake,
-      LocalState local,
+      TermView terms,
       ProposalQueue proposals,
       ReadCoordinator reads) {
     this.context = context;
     this.intake = intake;
-    terms = local.terms();
-    metadata = local.metadata();
+    this.terms = terms;
     this.proposals = proposals;
     this.reads = reads;
   }
@@ -58,7 +53,7 @@ final class CommandProposer {
   /** A {@code repeated} batch counts as forwarded, as the link to a lease holder may be down. */
   void proposeBatch(PendingCommandBatch batch, boolean repeated) {
     batchesByNumber.put(batch.commands.getOrigin().number(), batch);
-    if (isIssuedBy(batch.maxIssueIndex, terms.getHighestKnownCommitIndex())) {
+    if (batch.maxIssueIndex <= terms.getHighestKnownCommitIndex()) {
       long ageNanos = context.getNowNanos() - batch.arrivalNanos + batch.inheritedAgeNanos;
       int ageMillis = Math.clamp(ageNanos / Timeouts.MILLISECOND, 0, Integer.MAX_VALUE);
       proposals.addProposalEvictingOldest(
@@ -74,11 +69,10 @@ final class CommandProposer {
     if (commitIndex == intake.highestKnownCommitIndex) {
       return;
     }
-    intake.logTag = LogTag.computeTag(metadata.getEpoch());
     intake.highestKnownCommitIndex = commitIndex;
     for (Iterator<PendingCommandBatch> held = heldBatches.iterator(); held.hasNext(); ) {
       PendingCommandBatch batch = held.next();
-      if (isIssuedBy(batch.maxIssueIndex, commitIndex)) {
+      if (batch.maxIssueIndex <= commitIndex) {
         held.remove();
         proposeBatch(batch, false);
       }
@@ -110,14 +104,6 @@ final class CommandProposer {
   }
 
   /**
-   * Returns whether this log can have issued an id with {@code issueIndex} by {@code commitIndex}.
-   */
-  private boolean isIssuedBy(long issueIndex, long commitIndex) {
-    long tag = LogTag.computeTag(metadata.getEpoch());
-    return LogTag.computeRequiredIndex(issueIndex, tag, commitIndex) <= commitIndex;
-  }
-
-  /**
    * A barrier that begins after {@code batch} has arrived covers the {@code issueIndex} of every id
    * from this log. An id beyond it comes from another log or another recovery.
    */
@@ -140,16 +126,15 @@ final class CommandProposer {
 
   /**
    * Nothing records these answers. So only an id of another random index range is expired, as this
-   * log never reaches that. One of a former log with the same cluster id can become valid, unless
-   * it has a {@link LogTag}.
+   * log never reaches that. One of a former log with the same cluster id can become valid.
    */
-  private ResultBatch refuseIdsAfter(long index, CommandBatch commands) {
+  private static ResultBatch refuseIdsAfter(long index, CommandBatch commands) {
     ResultBatch results = new ResultBatch(1);
     for (CommandCursor cursor = commands.openCursor(); cursor.moveToNext(); ) {
-      if (!isIssuedBy(cursor.getIssueIndex(), index)) {
+      if (cursor.getIssueIndex() > index) {
         results.addOutcome(
             cursor.getPosition(),
-            LogTag.removeTag(cursor.getIssueIndex()) >= IndexRanges.MIN_START_INDEX
+            cursor.getIssueIndex() >= IndexRanges.MIN_START_INDEX
                 ? new Outcome.SessionExpired()
                 : Outcome.Refused.UNISSUED_CLIENT_ID);
       }

@@ -5,7 +5,6 @@ import io.sunlog.core.consensus.leader.Administrator;
 import io.sunlog.core.execution.Applier;
 import io.sunlog.core.model.log.ChangeResult;
 import io.sunlog.core.model.log.ClientId;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.OperatorCommand;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.WriteId;
@@ -15,9 +14,7 @@ import io.sunlog.core.model.request.Outcome;
 import io.sunlog.core.model.request.RecoveryToken;
 import io.sunlog.core.model.request.Request;
 import io.sunlog.core.model.support.Timeouts;
-import io.sunlog.core.state.LocalState;
 import io.sunlog.core.state.context.ReplicaContext;
-import io.sunlog.core.state.durable.MetadataView;
 import io.sunlog.core.state.durable.TermView;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,7 +62,6 @@ public final class ControlRequests {
 
   private final ReplicaContext context;
   private final TermView terms;
-  private final MetadataView metadata;
   private final Router router;
   private final Applier applier;
   private final Administrator administrator;
@@ -79,14 +75,14 @@ public final class ControlRequests {
 
   public ControlRequests(
       ReplicaContext context,
-      LocalState local,
+      TermView terms,
       Router router,
       Applier applier,
       Administrator administrator,
       DisasterRecovery disasterRecovery) {
     this.context = context;
-    terms = local.terms();
-    metadata = local.metadata();
+    this.terms = terms;
+
     this.router = router;
     this.applier = applier;
     this.administrator = administrator;
@@ -223,12 +219,7 @@ public final class ControlRequests {
   }
 
   private ClientId createClientId() {
-    long tag =
-        applier.getState().getClusterVersion().protocol() >= LogTag.FIRST_PROTOCOL
-            ? LogTag.computeTag(metadata.getEpoch())
-            : LogTag.NONE;
-    return new ClientId(
-        LogTag.addTag(terms.getHighestKnownCommitIndex(), tag), context.getRandom().nextLong());
+    return new ClientId(terms.getHighestKnownCommitIndex(), context.getRandom().nextLong());
   }
 
   /**

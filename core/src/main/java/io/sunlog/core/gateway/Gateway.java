@@ -90,7 +90,7 @@ public final class Gateway {
     this.reads = reads;
     this.intake = intake;
     deliveries = new Mailbox<>(intake.maxResultBytes);
-    proposer = new CommandProposer(context, intake, local, proposals, reads);
+    proposer = new CommandProposer(context, intake, local.terms(), proposals, reads);
     largeResults = new LargeResults(context, downloader, buffers);
     overload = new OverloadDetector(context, local, intake);
     blockedGrants = new BlockedGrants(context, local, applier);

@@ -4,7 +4,6 @@ import io.sunlog.core.admin.ScopeMeter;
 import io.sunlog.core.admin.VersionGate;
 import io.sunlog.core.model.log.BatchOrigin;
 import io.sunlog.core.model.log.Grant;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.support.ByteCounter;
 import io.sunlog.core.state.context.LoadMeter;
 import io.sunlog.core.state.context.ReplicaContext;
@@ -39,7 +38,6 @@ public final class GatewayIntake {
 
   // The protocol thread publishes these. A stale value only groups requests less well.
   volatile long highestKnownCommitIndex;
-  volatile long logTag = LogTag.NONE;
   volatile long minTokenAgeNanos;
   volatile BlockedScopes blockedScopes = BlockedScopes.NONE;
   private volatile Long2LongHashMap grantIndexesByScope = new Long2LongHashMap(DIRECT_ROUTE);

@@ -6,7 +6,6 @@ import io.sunlog.api.WriteIdentity;
 import io.sunlog.api.v1.ClientResult;
 import io.sunlog.api.v1.Response;
 import io.sunlog.core.model.log.ClientId;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.WriteId;
 import io.sunlog.core.model.quorum.Membership;
@@ -99,7 +98,7 @@ public final class RequestTranslator {
       case Outcome.Answered answered -> AnswerEncoder.translateAnswer(answered);
       case Outcome.ClientIdIssued issued ->
           Responses.createOk()
-              .setIndex(LogTag.removeTag(issued.clientId().issueIndex()))
+              .setIndex(issued.clientId().issueIndex())
               .setClient(
                   ClientResult.newBuilder()
                       .setClientId(clientIds.formatClientId(issued.clientId())));

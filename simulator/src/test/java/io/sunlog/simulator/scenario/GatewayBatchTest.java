@@ -7,7 +7,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sunlog.core.model.log.ClientId;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.request.Outcome;
@@ -19,7 +18,6 @@ import io.sunlog.simulator.cluster.InventoryRequests;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatewayBatchTest extends Scenario {
   private static final int REQUEST_COUNT = 5;
@@ -76,45 +74,6 @@ class GatewayBatchTest extends Scenario {
     assertThat(awaitOutcome(held)).isEqualTo(Outcome.Refused.UNISSUED_CLIENT_ID);
     assertThat(cluster.getStatus(TOKYO_1).lastIndex()).isEqualTo(lastIndex + 1);
     healAndCheckHistory();
-  }
-
-  /** OTHER-402. The other log's id differs only in one bit of its tag. */
-  @Test
-  void clientIdOfAnotherLogIsRefusedAlthoughThisLogHasReachedItsIndex() {
-    startCluster();
-    Outcome issued = awaitOutcome(cluster.submitRequest(SEOUL, new Request.IssueClientId()));
-    ClientId ownId = ((Outcome.ClientIdIssued) issued).clientId();
-    ClientId otherId = new ClientId(ownId.issueIndex() ^ (1L << 50), ownId.randomBits());
-    sellSeat(TOKYO_1, SEAT);
-    assertThat(LogTag.removeTag(otherId.issueIndex()))
-        .isBetween(1L, cluster.getStatus(TOKYO_1).commitIndex());
-
-    for (boolean restarts : new boolean[] {false, true}) {
-      if (restarts) {
-        getReplica(LONDON_1).restartProcess();
-      }
-      Call other = submitEmptyWrite(otherId);
-      Call own = submitEmptyWrite(ownId);
-
-      assertThat(awaitOutcome(other)).isEqualTo(Outcome.Refused.UNISSUED_CLIENT_ID);
-      assertThat(awaitOutcome(own)).isInstanceOf(Outcome.Written.class);
-    }
-  }
-
-  /** An earlier release has issued the id in a former log. */
-  @Test
-  @ExpectedToFail(value = "OTHER-402", withExceptions = AssertionError.class)
-  void untaggedClientIdOfAnotherLogIsRefused() {
-    startCluster();
-    ClientId otherId = new ClientId(cluster.getStatus(TOKYO_1).commitIndex(), 1);
-
-    assertThat(awaitOutcome(submitEmptyWrite(otherId)))
-        .isEqualTo(Outcome.Refused.UNISSUED_CLIENT_ID);
-  }
-
-  private Call submitEmptyWrite(ClientId id) {
-    var command = new Payload.ClientCommand(id, 1, 0, new byte[1]);
-    return cluster.submitRequest(LONDON_1, new Request.Write(command));
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.sunlog.core.execution.session;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ClientId;
 import io.sunlog.core.model.log.IndexRanges;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.memory.HeapShares;
 import io.sunlog.core.model.support.Limits;
@@ -73,7 +72,6 @@ public final class SessionTable {
   private long oldResultEntryCount;
   private boolean keepsSkippedSequences = true;
   private boolean ignoresSkippedIndexes = true;
-  private boolean hasLogTags = true;
 
   private final int[] prefetchedSlots = new int[MAX_PREFETCH_COUNT];
   private final long[] prefetchedBits = new long[MAX_PREFETCH_COUNT];
@@ -109,7 +107,6 @@ public final class SessionTable {
   public void enableProtocol(int protocol) {
     keepsSkippedSequences = protocol >= FIRST_PROTOCOL_WITH_SKIPPED_SEQUENCES;
     ignoresSkippedIndexes = protocol >= FIRST_PROTOCOL_WITH_RESTORED_AGES;
-    hasLogTags = protocol >= LogTag.FIRST_PROTOCOL;
   }
 
   public long getModelledBytes() {
@@ -152,7 +149,7 @@ public final class SessionTable {
       long index, Payload.ClientCommand command, Supplier<byte[]> executor) {
     int slot = slotsById.useId(command.clientId());
     if (slot == SessionIndex.NO_SLOT) {
-      long issueIndex = getCommitIndex(command.clientId());
+      long issueIndex = command.clientId().issueIndex();
       // Only another restore or recovery of the same data can have issued an id at a later index.
       if (issueIndex <= highestEvictedIssueIndex
           || (issueIndex > index && issueIndex >= IndexRanges.MIN_START_INDEX)) {
@@ -341,10 +338,6 @@ public final class SessionTable {
         : new Execution(AppliedEntry.Disposition.SEQUENCE_REUSED, index, NO_RESULT);
   }
 
-  private long getCommitIndex(ClientId id) {
-    return hasLogTags ? LogTag.removeTag(id.issueIndex()) : id.issueIndex();
-  }
-
   private long computeOldResultEntryCount(long limitBytes) {
     return Math.max(limits.sessionWindow(), limitBytes / LIMIT_BYTES_PER_ENTRY);
   }
@@ -356,7 +349,7 @@ public final class SessionTable {
       slots.removeSession(slot);
       resultBytes -= evicted.getResultBytes();
       highestEvictedIssueIndex =
-          Math.max(highestEvictedIssueIndex, getCommitIndex(evicted.getClientId()));
+          Math.max(highestEvictedIssueIndex, evicted.getClientId().issueIndex());
     }
   }
 

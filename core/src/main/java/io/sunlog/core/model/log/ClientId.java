@@ -5,8 +5,7 @@ import io.sunlog.core.model.support.Wire;
 /**
  * Names a client session.
  *
- * @param issueIndex the issuing replica's highest known commit index, which can have a {@link
- *     LogTag}
+ * @param issueIndex the issuing replica's highest known commit index
  * @param randomBits distinguishes the ids with one {@code issueIndex}
  */
 public record ClientId(@Wire.Signed long issueIndex, @Wire.Fixed long randomBits) {}

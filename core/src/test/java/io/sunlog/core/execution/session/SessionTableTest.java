@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ClientId;
-import io.sunlog.core.model.log.Epoch;
 import io.sunlog.core.model.log.IndexRanges;
-import io.sunlog.core.model.log.LogTag;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.support.Limits;
 import io.sunlog.statemachine.Snapshot;
@@ -52,30 +50,6 @@ class SessionTableTest {
 
   private AppliedEntry.Disposition applyCommand(ClientId id, long sequence) {
     return applyCommand(id, sequence, 0, new byte[] {1}).disposition();
-  }
-
-  @Test
-  void taggedIdsExpireByTheirCommitIndexes() {
-    applyCommand(createTaggedId(2), 1);
-    applyCommand(createTaggedId(4), 1);
-    applyCommand(createTaggedId(5), 1);
-
-    assertThat(applyCommand(createTaggedId(2), 1))
-        .isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
-    assertThat(applyCommand(THIRD, 1)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
-    assertThat(applyCommand(createTaggedId(6), 1)).isEqualTo(AppliedEntry.Disposition.EXECUTED);
-  }
-
-  @Test
-  void taggedIdIsExpiredInALogOfAnEarlierProtocol() {
-    table.enableProtocol(4);
-
-    assertThat(applyCommand(createTaggedId(2), 1))
-        .isEqualTo(AppliedEntry.Disposition.SESSION_EXPIRED);
-  }
-
-  private static ClientId createTaggedId(long commitIndex) {
-    return new ClientId(LogTag.addTag(commitIndex, LogTag.computeTag(Epoch.createRoot(-1, 1))), 7);
   }
 
   @Test
