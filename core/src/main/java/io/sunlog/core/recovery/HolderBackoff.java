@@ -19,6 +19,8 @@ import io.sunlog.core.state.peer.PeerView;
  * <p>Any leader that has resigned lets the others campaign first in the next elections, if they are
  * a quorum. Its uncommitted entries, or those of a neighbor behind the same link, would otherwise
  * make it the best candidate. A successor's commit shows no repair of that link.
+ *
+ * <p>An unreplicated handoff entry has the same effect, but only while the log ends in its term.
  */
 final class HolderBackoff {
   private static final long MIN_TAIL_BYTES = 256 << 10;
@@ -33,6 +35,8 @@ final class HolderBackoff {
   private final LocalState local;
   private final ReplicaContext.Stopwatch sinceProgress;
   private final ReplicaContext.Stopwatch sinceResignation;
+  private final ReplicaContext.Stopwatch sinceUnreplicatedHandoff;
+  private long handoffTerm;
   private boolean ledWithoutCommit;
   private int blockedVoter = Membership.NO_REPLICA;
   private LogPosition voterPosition = LogPosition.ORIGIN;
@@ -42,6 +46,7 @@ final class HolderBackoff {
     this.local = local;
     sinceProgress = context.createStopwatch();
     sinceResignation = context.createStopwatch();
+    sinceUnreplicatedHandoff = context.createStopwatch();
     MetadataView metadata = local.metadata();
     long lastTerm = local.log().getLastPosition().term();
     if (metadata.hasOwnTail() && lastTerm > metadata.getWitnessedCommit().term()) {
@@ -54,13 +59,23 @@ final class HolderBackoff {
     sinceResignation.restart();
   }
 
+  void recordUnreplicatedHandoff(long term) {
+    handoffTerm = term;
+    sinceUnreplicatedHandoff.restart();
+  }
+
   boolean isActive() {
     PeerView peers = local.peers();
     return isAwaitingVoter()
-        || (!sinceResignation.hasElapsed(RESIGNATION_BACKOFF_NANOS)
+        || ((!sinceResignation.hasElapsed(RESIGNATION_BACKOFF_NANOS) || hasUnreplicatedHandoff())
             && local.terms().isElectionDue()
             && !local.terms().isLeaderSilentFor(PROGRESS_TIMEOUT_NANOS)
             && peers.hasConnectedPeer(peers::reachesQuorumWithoutThisReplica));
+  }
+
+  private boolean hasUnreplicatedHandoff() {
+    return !sinceUnreplicatedHandoff.hasElapsed(RESIGNATION_BACKOFF_NANOS)
+        && local.log().getLastPosition().term() == handoffTerm;
   }
 
   private boolean isAwaitingVoter() {

@@ -152,6 +152,11 @@ public final class Recovery implements LogListener {
     holderBackoff.recordResignation();
   }
 
+  /** Records that fewer than {@code w} voters have this leader's handoff entry of {@code term}. */
+  public void recordUnreplicatedHandoff(long term) {
+    holderBackoff.recordUnreplicatedHandoff(term);
+  }
+
   /** Returns whether this replica leaves the election to others, which may fetch its log. */
   public boolean isAwaitingTailFetch() {
     return holderBackoff.isActive();

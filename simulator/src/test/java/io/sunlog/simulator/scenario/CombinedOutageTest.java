@@ -56,24 +56,43 @@ class CombinedOutageTest extends LivenessScenario {
   /** The fast election fails, and an ordinary one prefers the longest log. */
   @Test
   void leaderWhoseHandoffEntryIsLostDoesNotWinTheNextElection() {
-    startCluster();
-    cluster.runFor(ofSeconds(1));
-    network.dropMessages(Messages.hasType(Message.FastVote.class));
-    network.dropMessages(
-        isFrom(TOKYO_1)
-            .and(
-                envelope ->
-                    envelope.message() instanceof Message.Append append
-                        && append.entries().stream()
-                            .anyMatch(
-                                entry ->
-                                    !entry.hasCommands()
-                                        && entry.decodePayload() instanceof Payload.Handoff)));
-
-    cluster.submitRequest(TOKYO_1, prepareChange(TOKYO_1, new Request.MoveLeader(LONDON_1)));
+    startWithLostHandoffEntry();
 
     assertThat(awaitElection()).isNotEqualTo(TOKYO_1);
     assertWritesResume(getReplicasExcept(TOKYO_1));
+  }
+
+  /**
+   * Only tokyo-1 can win: it has the successor's last entry, and the replica with the next longest
+   * log cannot reach a voter that it needs.
+   */
+  @Test
+  void lostHandoffEntryDoesNotDelayTheElectionAfterTheSuccessorFails() {
+    startWithLostHandoffEntry();
+    int successor = awaitElection();
+    network.releaseAllRules();
+    assertWritesResume(TOKYO_1);
+    int[] followers = getReplicasExcept(TOKYO_1, successor);
+    network.cutOneWay(followers[0], followers[1]);
+    network.cutOneWay(followers[1], followers[0]);
+    network.dropMessages(
+        isFrom(successor)
+            .and(Messages.isTo(followers))
+            .and(Messages.isTo(followers[0]).negate())
+            .and(Messages.hasType(Message.Append.class)));
+    submitWrite(successor, InventoryRequests.appendRecord(1));
+    cluster.runFor(ofMillis(300));
+    network.dropMessages(
+        isFrom(successor)
+            .and(Messages.isTo(followers))
+            .and(Messages.hasType(Message.Append.class)));
+    submitWrite(successor, InventoryRequests.appendRecord(1));
+    cluster.runFor(ofMillis(300));
+    getReplica(successor).killProcess();
+
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(getReporters(ELECTION_WON)).endsWith(successor, TOKYO_1);
   }
 
   @Test
@@ -177,6 +196,24 @@ class CombinedOutageTest extends LivenessScenario {
 
     applyToReplicas(SimulatedReplica::startProcess, getAllReplicas());
     getReplica(SEOUL).slowDisk(ofMillis(450), ofMillis(450));
+  }
+
+  private void startWithLostHandoffEntry() {
+    startCluster();
+    cluster.runFor(ofSeconds(1));
+    network.dropMessages(Messages.hasType(Message.FastVote.class));
+    network.dropMessages(
+        isFrom(TOKYO_1)
+            .and(
+                envelope ->
+                    envelope.message() instanceof Message.Append append
+                        && append.entries().stream()
+                            .anyMatch(
+                                entry ->
+                                    !entry.hasCommands()
+                                        && entry.decodePayload() instanceof Payload.Handoff)));
+
+    cluster.submitRequest(TOKYO_1, prepareChange(TOKYO_1, new Request.MoveLeader(LONDON_1)));
   }
 
   /** Each write needs another event, and only the leader's loads are slow. */

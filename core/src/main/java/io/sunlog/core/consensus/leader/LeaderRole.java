@@ -263,7 +263,7 @@ public final class LeaderRole {
     if (replicator.isHandoffUnreplicated()
         && (termEnded || sinceHandoff.hasElapsed(Timeouts.CONTACT_TIMEOUT_NANOS))) {
       // That entry gives this replica the longest log, so it would win the next election.
-      recovery.recordResignation();
+      recovery.recordUnreplicatedHandoff(replicator.getTerm());
     }
     if (termEnded) {
       stepDown(replicator, "term " + terms.getTerm() + " has begun");
