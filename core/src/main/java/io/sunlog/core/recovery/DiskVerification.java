@@ -124,8 +124,11 @@ final class DiskVerification {
     metadata.recordCatchUp();
   }
 
+  /** A heartbeat that precedes the first reply of {@code peer} can be older than this start. */
   void recordHeartbeat(int peer) {
-    clock.recordLastHeartbeat(local.peers(), peer);
+    if (ReplicaSets.contains(repliedPeers, peer)) {
+      clock.recordLastHeartbeat(local.peers(), peer);
+    }
   }
 
   void recordContact(int peer) {

@@ -180,6 +180,27 @@ class RestartTest extends Scenario {
     healAndCheckHistory();
   }
 
+  /** LOSS-930: the delayed heartbeats span more time than has passed since the start. */
+  @Test
+  void heartbeatsFromBeforeTheStartDoNotShortenTheWaitForHolders() {
+    startCluster();
+    network.delayOneWay(LONDON_1, SEOUL, ofMillis(900));
+    cluster.runFor(ofSeconds(2));
+    applyToReplicas(SimulatedReplica::killProcess, TOKYO_1, TOKYO_2);
+
+    getReplica(SEOUL).restartProcess();
+    cluster.runFor(ofMillis(100));
+    getReplica(SEOUL).stepClocks(ofSeconds(60), ofSeconds(60));
+    cluster.runFor(ofMillis(200));
+    network.healAllLinks();
+
+    cluster.runFor(ofMillis(3500));
+    assertThat(getReporters(DISK_VOUCHED_FOR)).isEmpty();
+    cluster.runFor(ofSeconds(1));
+    assertThat(getReporters(DISK_VOUCHED_FOR)).containsExactly(SEOUL);
+    healAndCheckHistory();
+  }
+
   @Test
   void rolledBackDiskThatReplicatesBeforeItIsValidatedIsStillRefused() {
     rollBackSeoulPastSale();
