@@ -82,6 +82,7 @@ final class DisasterPhase {
       }
     }
     cluster.acceptFeedLoss(lostSet, lastIndex);
+    cluster.acceptEvictionsUntilHeartbeat(lostSet);
   }
 
   /** Confirms whenever no request is pending. Only a crash may make a recovery need another. */

@@ -250,6 +250,10 @@ final class ReplicaProcess implements Effects {
         });
   }
 
+  long getBootId() {
+    return bootId;
+  }
+
   void receiveMessage(Envelope envelope) {
     runAction(
         () -> {

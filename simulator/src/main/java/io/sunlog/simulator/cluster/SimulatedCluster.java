@@ -9,11 +9,13 @@ import io.sunlog.checker.Operation;
 import io.sunlog.checker.Violation;
 import io.sunlog.core.model.log.AppliedEntry;
 import io.sunlog.core.model.log.ClientId;
+import io.sunlog.core.model.log.FeedCoverage;
 import io.sunlog.core.model.log.Grant;
 import io.sunlog.core.model.log.IndexSet;
 import io.sunlog.core.model.log.LogPosition;
 import io.sunlog.core.model.log.Payload;
 import io.sunlog.core.model.log.WriteId;
+import io.sunlog.core.model.message.Message;
 import io.sunlog.core.model.message.VoterState;
 import io.sunlog.core.model.quorum.Membership;
 import io.sunlog.core.model.request.Outcome;
@@ -466,6 +468,50 @@ public final class SimulatedCluster {
       }
     }
     losableFeedIndexes = losableFeedIndexes.withIndexes(indexes);
+  }
+
+  /**
+   * Must precede the loss of the disks of {@code lostReplicas}. A survivor relies on their copies
+   * until the first heartbeat of a new start of one of them. This lets the expired entries that it
+   * evicts until then be absent from all feeds, unless another survivor has a copy.
+   */
+  public void acceptEvictionsUntilHeartbeat(int lostReplicas) {
+    List<AppliedEntry> applied = getAppliedEntries();
+    List<Long> oldBootIds = new ArrayList<>();
+    IndexSet[] copies = new IndexSet[replicas.size()];
+    for (SimulatedReplica replica : replicas) {
+      int index = replica.getIndex();
+      boolean lost = ReplicaSets.contains(lostReplicas, index);
+      copies[index] = lost ? IndexSet.EMPTY : replica.findRecoverableIndexes(applied);
+      ReplicaProcess process = replica.getProcess();
+      if (process != null && lost) {
+        oldBootIds.add(process.getBootId());
+      } else if (process != null) {
+        network.runBeforeNextMessage(
+            envelope ->
+                envelope.recipient() == index
+                    && replica.getProcess() == process
+                    && envelope.message() instanceof Message.Heartbeat
+                    && ReplicaSets.contains(lostReplicas, envelope.sender())
+                    && !oldBootIds.contains(envelope.senderBootId()),
+            () -> acceptEvictions(replica, copies));
+      }
+    }
+  }
+
+  /** Removes what {@code survivor} has evicted from its element of {@code copies}. */
+  private void acceptEvictions(SimulatedReplica survivor, IndexSet[] copies) {
+    FeedCoverage coverage = survivor.getFeedCoverage();
+    int index = survivor.getIndex();
+    IndexSet evicted =
+        copies[index]
+            .intersectWith(IndexSet.ofRange(1, coverage.expiryIndex() - 1))
+            .withoutIndexes(coverage.stored());
+    copies[index] = copies[index].withoutIndexes(evicted);
+    for (IndexSet remaining : copies) {
+      evicted = evicted.withoutIndexes(remaining);
+    }
+    losableFeedIndexes = losableFeedIndexes.withIndexes(evicted);
   }
 
   IndexSet getLosableFeedIndexes() {

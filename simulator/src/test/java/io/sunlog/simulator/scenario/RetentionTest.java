@@ -9,6 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sunlog.core.model.disk.DiskRequest;
 import io.sunlog.core.model.log.FeedCoverage;
@@ -20,13 +21,16 @@ import io.sunlog.core.model.message.Message.Heartbeat;
 import io.sunlog.core.model.message.TransferObject.FeedGap;
 import io.sunlog.core.model.request.Request.Recover;
 import io.sunlog.core.model.support.Limits;
+import io.sunlog.core.model.support.ReplicaSets;
 import io.sunlog.node.storage.DirectoryInspector;
 import io.sunlog.node.storage.FeedReadResult;
 import io.sunlog.simulator.cluster.Envelope;
+import io.sunlog.simulator.cluster.FeedCheck;
 import io.sunlog.simulator.cluster.FeedRead;
 import io.sunlog.simulator.cluster.InventoryRequests;
 import io.sunlog.simulator.cluster.SimulatedNetwork.Rule;
 import io.sunlog.simulator.cluster.SimulatedReplica;
+import io.sunlog.simulator.invariant.InvariantViolation;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -449,6 +453,58 @@ class RetentionTest extends Scenario {
       assertThat(getCoverage(replica).stored())
           .isEqualTo(IndexSet.ofRange(1, getCoverage(replica).lastIndex()));
     }
+  }
+
+  @Test
+  void feedCheckAcceptsAnEvictionBeforeTheFirstHeartbeatOfANewStart() {
+    startEvictionWindow();
+    evictAndLoseOtherCopies();
+
+    checkFeeds();
+  }
+
+  @Test
+  void feedCheckRejectsAnEvictionAfterTheFirstHeartbeatOfANewStart() {
+    startEvictionWindow();
+    getReplica(SEOUL).killProcess();
+    healCluster();
+    long evictedIndex = evictAndLoseOtherCopies();
+
+    assertThatThrownBy(this::checkFeeds)
+        .isInstanceOf(InvariantViolation.class)
+        .hasMessageContaining("gives Compacted");
+    assertThat(readIndex(SEOUL, evictedIndex)).isInstanceOf(FeedReadResult.Compacted.class);
+  }
+
+  /** Prepares the feed check as the campaign does, for the loss of all disks but TOKYO_1's. */
+  private void startEvictionWindow() {
+    int[] lost = getReplicasExcept(TOKYO_1);
+    useLargeLimitOn(lost);
+    startClusterWithSale();
+    appendRecords(96);
+    int lostSet = Arrays.stream(lost).map(ReplicaSets::of).sum();
+    cluster.acceptFeedLoss(lostSet, getCoverage(TOKYO_1).lastIndex());
+    cluster.acceptEvictionsUntilHeartbeat(lostSet);
+  }
+
+  /** Returns an index that TOKYO_1 has evicted before the recovery. */
+  private long evictAndLoseOtherCopies() {
+    long oldestIndex = getCoverage(TOKYO_1).stored().ranges().getFirst().first();
+    appendRecords(24);
+    assertThat(getCoverage(TOKYO_1).stored().containsIndex(oldestIndex)).isFalse();
+    int[] lost = getReplicasExcept(TOKYO_1);
+    applyToReplicas(SimulatedReplica::wipeDisk, lost);
+    cluster.runFor(ofSeconds(5));
+    applyToReplicas(SimulatedReplica::startProcess, lost);
+    cluster.runFor(ofSeconds(5));
+    awaitOk(cluster.submitRequest(TOKYO_1, new Recover(true)));
+    healCluster();
+    cluster.runFor(ofSeconds(10));
+    return oldestIndex;
+  }
+
+  private void checkFeeds() {
+    FeedCheck.checkFeeds(cluster, cluster.getAppliedEntries().getLast().entry().getIndex());
   }
 
   private void startClusterWithSale() {
