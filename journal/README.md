@@ -134,6 +134,7 @@ Bugs:
 - [HANG-601: a leader in a crash loop won after each restart, without end](hang-601-crashing-leader-wins-again.md)
 - [HANG-602: a leader with slow loads answered none of its own clients](hang-602-leader-applies-late.md)
 - [HANG-603: failed leaderships and other waits add up to over 10 s](hang-603-failed-leaderships-add-up.md)
+- [HANG-925: an old handoff kept the only possible winner out of an election](hang-925-stale-handoff-delays-an-election.md)
 - [HANG-260: probes and resent backlogs kept slow links full](hang-260-probes-and-backlogs-fill-slow-links.md)
 - [HANG-263: after a late election, a gateway sent its oldest writes first](hang-263-backlog-goes-oldest-first.md)
 
@@ -307,6 +308,7 @@ Bugs:
 - [HANG-642: transactions in a group on disk stalled the protocol thread](hang-642-group-searches-stall-the-protocol.md)
 - [OTHER-643: many openings on disk stopped all expiries](other-643-openings-stop-expiries.md)
 - [OTHER-840: a waiting opening or expiry was appended several times](other-840-waiting-scheduled-command-appended-twice.md)
+- [OTHER-920: the feed check blamed an eviction that preceded any sign of a disk loss](other-920-eviction-before-a-disk-loss-is-known.md)
 - [HANG-364: a repair was saved only after a new entry](hang-364-repair-was-not-saved.md)
 - [HANG-365: a long load counts as a stalled disk](hang-365-load-counts-as-a-stall.md)
 - [HANG-370: at the working set's budget, `ListBuyerOrders` times out beside any writes](hang-370-query-loses-its-events.md)
@@ -360,6 +362,7 @@ Bugs:
 - [LOSS-34: a stalled leader commits with an acknowledgement that a rollback has lost](loss-34-stalled-leader-commits-lost-acknowledgement.md)
 - [LOSS-35: a rollback passes a mark whose writes keep failing (partly fixed)](loss-35-mark-writes-keep-failing.md)
 - [LOSS-37: delayed heartbeats and a clock jump shorten the wait for holders](loss-37-delayed-heartbeats-shorten-holder-wait.md)
+- [LOSS-930: heartbeats from before a start shortened the wait for holders](loss-930-heartbeats-from-before-the-start.md)
 - [LOSS-38: a peer that installed its snapshot could not expose a forked log (partly fixed)](loss-38-installed-snapshot-has-no-digest.md)
 - [LOSS-39: a stale heartbeat ended the wait for a holder](loss-39-stale-heartbeat-excludes-holder.md)
 - [LOSS-42: a start without log segments lowers the mark](loss-42-start-lowers-the-mark.md)

@@ -32,7 +32,7 @@ Any change shifts a seed's whole schedule. So these runs of the profile `outages
 
 Two of the slower runs are seed 602030143: 7.6 became 10.2 s, and 10.2 became 13.1 s. In the one that was traced, two candidates happened to split a later vote. The other three lost 0.1, 0.1 and 1.2 s.
 
-**Cost.** After a handoff that took over 0.5 s to replicate, the former leader lets the others campaign first for 10 s. If it then has the longest log, an election takes 1 s instead of a fast ballot.
+**Cost.** After a handoff that took over 0.5 s to replicate, the former leader lets the others campaign first for 10 s, or [until its log has a later term](hang-925-stale-handoff-delays-an-election.md). If it then has the longest log, an election takes 1 s instead of a fast ballot.
 
 ## What remains
 

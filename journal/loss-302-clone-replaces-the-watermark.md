@@ -33,3 +33,9 @@ Staged after a reboot, a clone voted, acknowledged an entry and stopped while th
 **Fix.** A start remembers that the file was absent or corrupt, and a valid one at its promotion is then a write since the start. Taking the lock at the start was rejected by reasoning: a learner on an old snapshot would lock out the intact directory.
 
 **Test.** `ExternalWatermarkTest.startThatFoundNoWatermarkDoesNotReplaceThatOfAClone`, which found no damage before the fix.
+
+## What remains
+
+If a replica of a copy and the same replica of its original both rejoin, at the same term and index of their two logs, the second replaces the first one's watermark. The marks are then equal, so nothing tells the two directories apart.
+A refusal of every unverified replacement by a shorter log would end that. But by reading it also stops a repaired directory whose lost entries were never committed, so it was not built. The rejoin entry's boot id in the mark would tell them apart, and changes the metadata and the heartbeats.
+`rejoinAtTheSamePositionDoesNotReplaceTheWatermarkOfAClone` shows the missed rollback, and is expected to fail. A loss also needs LOSS-12's three failures, and was not staged.

@@ -159,6 +159,22 @@ class ExternalWatermarkTest {
     assertThat(refusal).hasMessageContaining("has written it since this start");
   }
 
+  /** The stopped clone and the wiped original have each rejoined in their own cluster. */
+  @Test
+  @ExpectedToFail(value = "LOSS-302", withExceptions = AssertionError.class)
+  void rejoinAtTheSamePositionDoesNotReplaceTheWatermarkOfAClone() throws IOException {
+    MemoryFileSystem cloneVolume = new MemoryFileSystem(3);
+    Storage clone = openStorage(cloneVolume, runtimeDirectory);
+    writeLog(clone, createVoter(1, 13), createEntries(1, 13));
+    MemoryFileSystem beforeSale = cloneVolume.copy();
+    writeLog(clone, null, createEntries(14, 14));
+    Storage original = openStorage(new MemoryFileSystem(4), runtimeDirectory);
+
+    var _ = catchThrowable(() -> writeLog(original, createVoter(1, 13), createEntries(1, 13)));
+
+    assertThat(recoverState(beforeSale).damage()).contains(ROLLBACK + " 14");
+  }
+
   /** The original is stopped, and the clone under another path rejoins its own cluster. */
   @Test
   @ExpectedToFail(value = "OTHER-393", withExceptions = AssertionError.class)

@@ -25,7 +25,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -99,16 +98,16 @@ public final class StateLoader implements SnapshotReader {
       readFrom(input);
       return;
     }
-    AtomicLong storedBytes = new AtomicLong();
+    long[] storedBytes = {0};
     Supplier<StoredBytes> measuredRemainder =
         () -> {
           StoredBytes content = remainder.get();
-          storedBytes.set(content.getLength());
+          storedBytes[0] = content.getLength();
           return content;
         };
     Opener opener = new Opener(pagedFactory, measuredRemainder, limits.heapBytes());
     AppliedState state = startPaging(AppliedState.restoreSnapshot(input, opener, limits));
-    state.recordStoredBytes(storedBytes.get());
+    state.recordStoredBytes(storedBytes[0]);
     loaded = state;
   }
 
