@@ -43,3 +43,5 @@ Two of the slower runs are seed 602030143: 7.6 became 10.2 s, and 10.2 became 13
 | After a late election, the leader's loads are slow, and it hands off only after 3 s | 604000519, 604020436 |
 | `w` is 7, and a needed follower with slow loads accepts no entry, as at a full backlog. A smaller quorum needs that follower too. `writesResumeAlthoughANeededFollowerHasAFullBacklogOfSlowLoads` is expected to fail, with a backlog limit of 16 KiB instead of the default. No fix was attempted: the follower would have to store entries that it does not keep in memory | 604000073 |
 | A replica with a slow uplink and flapping links wins twice, and commits slowly. Read only from its events, and not scripted | 602040695 |
+
+`StateOwnershipTest` lists the callers of each mutator. `LeaderRole` has moved there from `observeTerm` to `observeFastTerm`, which calls it.
