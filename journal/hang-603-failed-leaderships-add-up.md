@@ -10,7 +10,7 @@ None of the changes touches a rule for a vote or a commit, or a wait for a holde
 
 | Cause | Fix | Test |
 |---|---|---|
-| A leader that resigns with a backlog raises its term, so that its queued appends are ignored. Its peers took that term for an election, and waited 1 to 1.5 s for it | It marks the term as a fast ballot's, which delays no election. The mark has no other effect, and 0.1.0 knows it | `electionDoesNotWaitForTheTermThatAResignationBegan` |
+| A leader that resigns with a backlog raises its term, so that its queued appends are ignored. Its peers took that term for an election, and waited 1 to 1.5 s for it | Reverted, see below. It marked the term as a fast ballot's, which delays no election | `electionDoesNotWaitForTheTermThatAResignationBegan` |
 | A new leader whose appends reach nobody waited 2 s for replies | It resigns after 1 s in which `e` voters all answered its heartbeats promptly, and reported no leader | `newLeaderWhoseAppendsAreLostIsReplacedWithinTwoSeconds` |
 | A leader that could not send its handoff entry had the longest log, won the next election, and failed again 3 to 5 s later (seeds 602020457 and 602021240) | A handoff entry that `w` voters lack after 0.5 s, or at the term's end, counts as a [resignation](hang-446-second-turn-of-a-failed-leader.md) | `leaderWhoseHandoffEntryIsLostDoesNotWinTheNextElection` |
 
@@ -34,6 +34,21 @@ Two of the slower runs are seed 602030143: 7.6 became 10.2 s, and 10.2 became 13
 
 **Cost.** After a handoff that took over 0.5 s to replicate, the former leader lets the others campaign first for 10 s, or [until its log has a later term](hang-925-stale-handoff-delays-an-election.md). If it then has the longest log, an election takes 1 s instead of a fast ballot.
 
+## The first change was reverted
+
+After [HANG-925's fix](hang-925-stale-handoff-delays-an-election.md), [HANG-260's test](hang-260-probes-and-backlogs-fill-slow-links.md) failed, with a gap of 10.2 s. These are its longest gaps for the scenario seeds from 1 on:
+
+| Code | Seeds | Over 10 s | Mean, s | Longest, s |
+|---|---|---|---|---|
+| 3eee700d | 16 | 1 | 5.7 | 10.4 |
+| All three changes | 16 | 2 | 5.7 | 11.6 |
+| Without the third, which I suspected first | 8 | 4 | 7.9 | 11.6 |
+| **Without the first** | 16 | 0 | 4.8 | 9.9 |
+| Only the second | 16 | 1 | 5.7 | 10.4 |
+
+Probably the wait for the resigned term lets the queues of slow links drain before the next leader fills them; that was not traced. So that wait is back, and its test is expected to fail. The numbers above were taken with all three changes.
+The test's margin is small on every variant, so HANG-260's pattern can still exceed 10 s.
+
 ## What remains
 
 | Pattern | Seeds |
@@ -43,5 +58,3 @@ Two of the slower runs are seed 602030143: 7.6 became 10.2 s, and 10.2 became 13
 | After a late election, the leader's loads are slow, and it hands off only after 3 s | 604000519, 604020436 |
 | `w` is 7, and a needed follower with slow loads accepts no entry, as at a full backlog. A smaller quorum needs that follower too. `writesResumeAlthoughANeededFollowerHasAFullBacklogOfSlowLoads` is expected to fail, with a backlog limit of 16 KiB instead of the default. No fix was attempted: the follower would have to store entries that it does not keep in memory | 604000073 |
 | A replica with a slow uplink and flapping links wins twice, and commits slowly. Read only from its events, and not scripted | 602040695 |
-
-`StateOwnershipTest` lists the callers of each mutator. `LeaderRole` has moved there from `observeTerm` to `observeFastTerm`, which calls it.

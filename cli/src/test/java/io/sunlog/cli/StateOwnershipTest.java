@@ -60,8 +60,8 @@ class StateOwnershipTest {
       Map.of(
           "commitThrough", "Replicator Follower RecoveryTakeover",
           "acceptSnapshot", "ExecutionWriter RecoveryTakeover",
-          "observeTerm", "Replica HeartbeatExchange Candidate Recovery",
-          "observeFastTerm", "HeartbeatExchange FastElection LeaderRole",
+          "observeTerm", "Replica HeartbeatExchange Candidate LeaderRole Recovery",
+          "observeFastTerm", "HeartbeatExchange FastElection",
           "observeLeader", "LeaderRole Replicator Follower",
           "observeCommitIndex", "Replicator Follower",
           "recordLeaderMessage", "LeaderRole Follower",

@@ -109,6 +109,7 @@ class CombinedOutageTest extends LivenessScenario {
 
   /** One voter replies late, so the leader resigns only after 2 s, and raises its term. */
   @Test
+  @ExpectedToFail(value = "HANG-603", withExceptions = AssertionError.class)
   void electionDoesNotWaitForTheTermThatAResignationBegan() {
     startWithLongestLogAtTokyo2(1);
     network.dropMessages(

@@ -379,9 +379,8 @@ public final class LeaderRole {
     slowReplicas.recordStepDown();
     stepDown(active.getReplicator(), reason);
     if (active.getHealth().getLinks().delaysElection()) {
-      // Heartbeats carry the term past the queued appends, which the followers then ignore. It has
-      // no candidate, so the next election must not wait for its timeout.
-      terms.observeFastTerm(terms.getTerm() + 1);
+      // Heartbeats carry the term past the queued appends, which the followers then ignore.
+      terms.observeTerm(terms.getTerm() + 1);
     }
   }
 

@@ -9,7 +9,7 @@ import io.sunlog.core.model.support.Wire;
  * @param suspect the leader of the sender's term that it considers failed, or {@link
  *     Membership#NO_REPLICA}. It is the sender itself if that knows no leader, and wrote its last
  *     entry in a leadership whose first entry it has committed
- * @param fastTerm whether a fast ballot or a resignation began the sender's term
+ * @param fastTerm whether a fast ballot began the sender's term
  * @param allowanceMillis the silence of a leader that the sender's own stalls would explain
  */
 public record ElectionState(

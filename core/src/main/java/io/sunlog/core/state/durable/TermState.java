@@ -58,7 +58,7 @@ public final class TermState implements TermView {
     }
   }
 
-  /** Like {@link #observeTerm}, for a {@code term} that a fast ballot or a resignation began. */
+  /** Like {@link #observeTerm}, for a {@code term} that a fast ballot began. */
   public void observeFastTerm(long term) {
     observeTerm(term);
     lastFastTerm = Math.max(lastFastTerm, term);

@@ -7,7 +7,6 @@ import io.sunlog.core.tuning.Plan;
 public sealed interface TermView permits TermState {
   long getTerm();
 
-  /** Returns whether a fast ballot or a resignation began the term, and no ordinary candidate. */
   boolean isFastTerm();
 
   /** Returns where requests for the leader should go, or {@link Membership#NO_REPLICA}. */
