@@ -674,6 +674,8 @@ Bugs:
 - [Independent test of the speed changes](independent-test-of-the-speed-changes.md)
 - [Audit at the peak load](audit-at-the-peak.md)
 - [The final check at scale](final-check-at-scale.md)
+- [Final audit under load](final-audit.md)
+- [Independent tests of the last fixes](independent-tests-of-the-last-fixes.md)
 - [The data directory has format 5](data-directory-format-5.md)
 - [Review of the last losses and of the replaced tests](review-of-the-last-losses-and-replaced-tests.md)
 - [A model's review as a user](user-review.md)
